@@ -15,13 +15,13 @@ final class CourierSelector implements Selector {
   /** A buffer that holds fewer usual meetings than this is likely to fill before the upload. */
   private static final double AMPLE_MEETING_COUNT = 8;
 
-  private final EmberSettings settings;
+  private final CourierSettings settings;
   private final BufferView buffer;
   private final LinkHistory links;
   private final ServerChunks serverChunks;
 
   CourierSelector(
-      EmberSettings settings, BufferView buffer, LinkHistory links, ServerChunks serverChunks) {
+      CourierSettings settings, BufferView buffer, LinkHistory links, ServerChunks serverChunks) {
     this.settings = settings;
     this.buffer = buffer;
     this.links = links;
@@ -40,7 +40,7 @@ final class CourierSelector implements Selector {
     }
     long roomBytes = buffer.getIntakeRoomBytes();
     double capacityBytes = links.estimateCapacityBytes(meeting);
-    double fitBytes = settings.courierFitFactor * capacityBytes;
+    double fitBytes = settings.fitFactor * capacityBytes;
     double safeBytes = settings.safeCapacityFraction * capacityBytes - meeting.getReceivedBytes();
     boolean skipsServerChunks = isLinkLimited();
     Candidate started = null;
@@ -58,7 +58,7 @@ final class CourierSelector implements Selector {
       }
       if (candidate.partial() != null || candidate.requiredBytes() < offered.requiredBytes()) {
         started = selectSmaller(started, candidate);
-      } else if (fittingCount++ < settings.courierLookahead
+      } else if (fittingCount++ < settings.lookahead
           && (fitting == null || isBetterOpening(candidate, fitting, safeBytes))) {
         fitting = candidate;
       }
@@ -88,13 +88,13 @@ final class CourierSelector implements Selector {
   @Override
   public boolean needsMoreOffers(List<Candidate> candidates, MeetingView meeting) {
     return buffer.getIntakeRoomBytes() > 0
-        && (candidates.size() < settings.courierLookahead || meeting.getOpenTransferCount() == 0);
+        && (candidates.size() < settings.lookahead || meeting.getOpenTransferCount() == 0);
   }
 
   /** Started reports are old, so their holders rank them beyond the first page. */
   @Override
   public int getMinOfferCount() {
-    return isLinkLimited() ? settings.courierMinOfferCount : 0;
+    return isLinkLimited() ? settings.minOfferCount : 0;
   }
 
   /** Only the first transfer is cancelled: it alone was selected before the rate was known. */
@@ -103,7 +103,7 @@ final class CourierSelector implements Selector {
     return settings.cancelsOnSlowLink
         && meeting.getStartedTransferCount() == 1
         && links.isUnusuallySlow(meeting)
-        && remainingBytes > settings.courierFitFactor * links.estimateCapacityBytes(meeting);
+        && remainingBytes > settings.fitFactor * links.estimateCapacityBytes(meeting);
   }
 
   /**
@@ -115,7 +115,7 @@ final class CourierSelector implements Selector {
       return true;
     }
     boolean isSpaceShort =
-        settings.discardsCourierPartials
+        settings.discardsPartials
             && links.isKnown()
             && !isLinkLimited()
             && buffer.getIntakeRoomBytes() < buffer.getCapacityBytes() / 2;

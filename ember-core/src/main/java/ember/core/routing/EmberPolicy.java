@@ -33,8 +33,8 @@ public final class EmberPolicy implements RoutingPolicy {
     allowance = new IntakeAllowance(settings, buffer, links, random);
     if (buffer.getRole() == PhoneRole.COURIER) {
       ServerChunks chunks = new ServerChunks();
-      selector = new CourierSelector(settings, buffer, links, chunks);
-      serverChunks = settings.skipsServerChunks ? chunks : null;
+      selector = new CourierSelector(settings.courier, buffer, links, chunks);
+      serverChunks = settings.courier.skipsServerChunks ? chunks : null;
     } else {
       selector = new RelaySelector(settings, buffer, links, allowance);
       serverChunks = null;

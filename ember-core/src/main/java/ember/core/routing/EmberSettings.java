@@ -6,6 +6,8 @@ package ember.core.routing;
  * buffer's capacity. An instance must not change once a policy uses it.
  */
 public final class EmberSettings {
+  public final CourierSettings courier = new CourierSettings();
+
   /** The allowance of an empty relay for promoted reports, as a share. */
   public double promotedShare = 0.06;
 
@@ -63,21 +65,11 @@ public final class EmberSettings {
   /** A report fits a link if its missing bytes are at most this multiple of the link's capacity. */
   public double fitFactor = 0.9;
 
-  /** As {@link #fitFactor}, for what a courier starts to fetch. */
-  public double courierFitFactor = 0.7;
-
   /** The largest allowance, as a multiple of the usual link capacity. */
   public double linkAllowanceFactor = 0.4;
 
   /** A relay discards a partial after this time without progress. */
   public double relayPartialIdleHours = 36;
-
-  /**
-   * Whether a courier takes small reports on a slow link although its buffer will fill. It reaches
-   * about 4% more reporters, but is off because it costs a point of score and favours small reports
-   * (journal/routing.md). Turn it on where the number of reporters matters most.
-   */
-  public boolean usesSlowLinks = false;
 
   /** Whether a sender ignores claims of handovers that cost the peer little. */
   public boolean limitsHandoverClaims = true;
@@ -85,21 +77,6 @@ public final class EmberSettings {
   /** Whether a transfer is cancelled on a link far slower than usual. */
   public boolean cancelsOnSlowLink = true;
 
-  /** Whether a courier skips the chunks that the server already holds. */
-  public boolean skipsServerChunks = true;
-
-  /** Whether a courier that is nearly full discards idle partials before it has uploaded them. */
-  public boolean discardsCourierPartials = true;
-
   /** Whether a courier withholds its cargo from other phones. */
   public boolean withholdsCargo = true;
-
-  /** A courier that link time limits reads this many offers before it selects one. */
-  public int courierMinOfferCount = 96;
-
-  /** The part of a link's capacity during which a meeting rarely ends. */
-  public double safeCapacityFraction = 0.5;
-
-  /** A courier takes the largest of this many leading offers during a meeting's safest part. */
-  public int courierLookahead = 8;
 }

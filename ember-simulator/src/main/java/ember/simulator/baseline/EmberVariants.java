@@ -23,16 +23,21 @@ final class EmberVariants {
     variants.addVariant("quiet", settings -> settings.quietDailyShare = 0);
     variants.addVariant("cover", settings -> settings.coverProbability = 0);
     variants.addVariant("claim-limit", settings -> settings.limitsHandoverClaims = false);
-    variants.addVariant("cancel", settings -> settings.cancelsOnSlowLink = false);
-    variants.addVariant("server-chunks", settings -> settings.skipsServerChunks = false);
-    variants.addVariant("discard", settings -> settings.discardsCourierPartials = false);
+    variants.addVariant(
+        "cancel",
+        settings -> {
+          settings.cancelsOnSlowLink = false;
+          settings.courier.cancelsOnSlowLink = false;
+        });
+    variants.addVariant("server-chunks", settings -> settings.courier.skipsServerChunks = false);
+    variants.addVariant("discard", settings -> settings.courier.discardsPartials = false);
     variants.addVariant("withholding", settings -> settings.withholdsCargo = false);
-    variants.addVariant("lookahead", settings -> settings.safeCapacityFraction = 0);
+    variants.addVariant("lookahead", settings -> settings.courier.safeCapacityFraction = 0);
     variants.addVariant(
         "fit",
         settings -> {
           settings.fitFactor = 1_000;
-          settings.courierFitFactor = 1_000;
+          settings.courier.fitFactor = 1_000;
         });
     return variants.factories;
   }
