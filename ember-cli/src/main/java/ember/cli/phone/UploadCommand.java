@@ -1,19 +1,18 @@
 package ember.cli.phone;
 
-import ember.core.meeting.MeetingStatistics;
 import ember.link.Connection;
-import ember.link.EndReason;
 import ember.link.HostPort;
 import ember.link.LinkTimeouts;
 import ember.link.Tcp;
 import ember.phone.MeetingResult;
 import ember.phone.Phone;
 import ember.phone.PhoneStatus;
+import ember.phone.ServerFailover;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,21 +24,6 @@ import picocli.CommandLine.Option;
     },
     footer = {"%nExample:", "  ember phone upload --data phone --server 127.0.0.1:7400"})
 final class UploadCommand extends OpenPhoneCommand {
-  /** Ends the retries if the links keep failing with no report or receipt completed. */
-  private static final int MAX_ROUNDS_WITHOUT_PROGRESS = 3;
-
-  /** With another server to try, one that hangs is soon given up. */
-  private static final LinkTimeouts FAILOVER_TIMEOUTS =
-      new LinkTimeouts(5_000, LinkTimeouts.DEFAULT.minBytesPerSecond());
-
-  /** What one connection achieved, in ascending order. */
-  private enum Progress {
-    UNREACHABLE,
-    NONE,
-    PARTIAL,
-    FINISHED
-  }
-
   @Option(
       names = "--server",
       paramLabel = "HOST:PORT",
@@ -63,30 +47,15 @@ final class UploadCommand extends OpenPhoneCommand {
     if (addresses.isEmpty()) {
       throw new IOException("the network profile names no server; give --server HOST:PORT");
     }
-    // Spreads couriers over the servers.
-    Collections.shuffle(addresses);
-    LinkTimeouts timeouts = addresses.size() > 1 ? FAILOVER_TIMEOUTS : LinkTimeouts.DEFAULT;
-    for (int failedRoundCount = 0; failedRoundCount < MAX_ROUNDS_WITHOUT_PROGRESS; ) {
-      Progress best = Progress.UNREACHABLE;
-      for (HostPort address : addresses) {
-        Progress progress = uploadTo(phone, address, timeouts);
-        if (progress == Progress.FINISHED) {
-          printRemainder(phone.getStatus());
-          return 0;
-        }
-        best = Collections.max(List.of(best, progress));
-      }
-      if (best == Progress.UNREACHABLE && timeouts.equals(LinkTimeouts.DEFAULT)) {
-        break;
-      }
-      failedRoundCount = best == Progress.PARTIAL ? 0 : failedRoundCount + 1;
-      // If no server was quick, the courier's own link may be the slow part.
-      timeouts = best == Progress.PARTIAL ? timeouts : LinkTimeouts.DEFAULT;
+    if (!ServerFailover.runUpload(
+        addresses, (address, timeouts) -> uploadTo(phone, address, timeouts))) {
+      throw new IOException("the upload is unfinished; nothing is lost, so run it again");
     }
-    throw new IOException("the upload is unfinished; nothing is lost, so run it again");
+    printRemainder(phone.getStatus());
+    return 0;
   }
 
-  private Progress uploadTo(Phone phone, HostPort address, LinkTimeouts timeouts)
+  private @Nullable MeetingResult uploadTo(Phone phone, HostPort address, LinkTimeouts timeouts)
       throws InterruptedIOException {
     MeetingResult result;
     try (TransferProgress progress = new TransferProgress(getErr())) {
@@ -96,15 +65,10 @@ final class UploadCommand extends OpenPhoneCommand {
     } catch (IOException e) {
       checkNotCancelled();
       getErr().println("ember: " + e.getMessage());
-      return Progress.UNREACHABLE;
+      return null;
     }
     getOut().println(isJson ? MeetingText.formatJson(result) : MeetingText.formatResult(result));
-    if (result.outcome().reason() == EndReason.FINISHED) {
-      return Progress.FINISHED;
-    }
-    MeetingStatistics statistics = result.statistics();
-    boolean hasMoved = statistics.getSentReportCount() + statistics.getReceivedBatchCount() > 0;
-    return hasMoved ? Progress.PARTIAL : Progress.NONE;
+    return result;
   }
 
   private void printRemainder(PhoneStatus status) {
