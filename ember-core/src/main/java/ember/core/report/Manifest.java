@@ -9,6 +9,7 @@ import ember.core.crypto.Sha256;
 import ember.core.crypto.SigningKey;
 import ember.core.crypto.VerificationException;
 import ember.core.network.NetworkProfile;
+import ember.core.token.Token;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,16 @@ public record Manifest(
 
   /** The public part of a token that pays. */
   public record TokenKey(int denominationIndex, ByteString publicKey) {}
+
+  /** Returns the manifest of a report that {@code tokens} pay for, in their order. */
+  public static Manifest createForTokens(
+      long sizeBytes, ByteString merkleRoot, ByteString commitment, List<Token> tokens) {
+    List<TokenKey> tokenKeys = new ArrayList<>(tokens.size());
+    for (Token token : tokens) {
+      tokenKeys.add(new TokenKey(token.denominationIndex(), token.key().publicKey()));
+    }
+    return new Manifest(sizeBytes, merkleRoot, commitment, tokenKeys);
+  }
 
   /** Returns {@link PaidManifest#getSizeBytes} for a report that {@code tokenCount} tokens pay. */
   public static int countPaidManifestBytes(int tokenCount) {

@@ -8,7 +8,6 @@ import ember.core.crypto.Signer;
 import ember.core.network.NetworkProfile;
 import ember.core.token.Token;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Builds a manifest and pays for it. Thread-safe. */
@@ -24,11 +23,8 @@ public final class ManifestSigner {
   /** Does not check that {@code tokens} cover the price; a {@link ManifestVerifier} does. */
   public PaidManifest signManifest(
       long sizeBytes, ByteString merkleRoot, ByteString commitment, List<Token> tokens) {
-    List<Manifest.TokenKey> keys = new ArrayList<>(tokens.size());
-    for (Token token : tokens) {
-      keys.add(new Manifest.TokenKey(token.denominationIndex(), token.key().publicKey()));
-    }
-    ByteString manifest = new Manifest(sizeBytes, merkleRoot, commitment, keys).encode();
+    ByteString manifest =
+        Manifest.createForTokens(sizeBytes, merkleRoot, commitment, tokens).encode();
     ByteString message =
         hasher.labelMessage(
             Purpose.PAYMENT, Manifest.computeReportId(hasher, manifest).toByteString());

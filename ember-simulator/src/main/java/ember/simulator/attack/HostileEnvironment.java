@@ -22,9 +22,4 @@ public record HostileEnvironment(
     JunkPool pool,
     ReportStore reportStore,
     ReceiptStore receiptStore,
-    String policyName) {
-
-  boolean isAgainstEmber() {
-    return policyName.startsWith("ember");
-  }
-}
+    String policyName) {}

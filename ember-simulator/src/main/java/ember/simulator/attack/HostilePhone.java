@@ -1,8 +1,6 @@
 package ember.simulator.attack;
 
 import ember.core.meeting.Message;
-import ember.core.routing.PriorityLevel;
-import ember.core.routing.Tier;
 import ember.core.token.Token;
 import ember.simulator.scenario.Attack;
 import java.util.List;
@@ -15,7 +13,7 @@ public final class HostilePhone {
   final HostileEnvironment environment;
   final Random random;
   final JunkSupply junk;
-  final LocalJunk localJunk;
+  final AttackStrategy strategy;
   final ReplayCache replayCache;
   final ReceiptForger forger;
   final RequestForger requestForger;
@@ -29,8 +27,8 @@ public final class HostilePhone {
     this.attacks = attacks;
     this.environment = environment;
     this.random = random;
-    this.junk = new JunkSupply(environment, ownTokens, random);
-    this.localJunk = new LocalJunk(environment.receiptStore());
+    this.junk = new JunkSupply(attacks, environment, ownTokens, random);
+    this.strategy = AttackStrategy.createForPolicy(environment, junk);
     this.replayCache = new ReplayCache(environment);
     this.forger = new ReceiptForger(environment, random);
     this.requestForger = new RequestForger(environment, random);
@@ -39,15 +37,7 @@ public final class HostilePhone {
   /** Plans the connections of one window. The previous window's must all be closed. */
   public HostileWindow startWindow(boolean isServerVisit) {
     replayCache.dropDeliveredReports(environment.receiptVerifier());
-    localJunk.advanceWindow();
+    strategy.advanceWindow();
     return new HostileWindow(this, isServerVisit);
-  }
-
-  /** Returns the offer hint that gets junk furthest under the honest phones' policy. */
-  int getBestHint() {
-    if (environment.isAgainstEmber()) {
-      return PriorityLevel.encodeHint(PriorityLevel.TOP, Tier.SCARCE.getHint());
-    }
-    return environment.policyName().equals("spray-and-wait") ? Integer.MAX_VALUE : 0;
   }
 }

@@ -1,5 +1,7 @@
 package ember.simulator.attack;
 
+import static ember.simulator.attack.JunkSupply.generateReports;
+
 import com.google.protobuf.ByteString;
 import ember.core.crypto.SignedStatement;
 import ember.core.meeting.Endpoint;
@@ -16,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,7 @@ public final class HostileWindow {
     this.phone = phone;
     this.isServerVisit = isServerVisit;
     finalAttacks.retainAll(phone.attacks);
-    if (!phone.environment.isAgainstEmber() || !hasAttack(Attack.RECONNECT)) {
+    if (!hasBlackholeConnection()) {
       finalAttacks.remove(Attack.BLACKHOLE);
     }
   }
@@ -110,7 +111,7 @@ public final class HostileWindow {
             attack == Attack.REPLAY || attack == Attack.FORGED_RECEIPTS
                 ? phone.requestForger
                 : RequestLog.NONE,
-            new HostileOfferSource(offers.iterator(), phone.getBestHint()),
+            new HostileOfferSource(offers.iterator(), phone.strategy.getOfferHint()),
             new HostileIntake(isCopying ? phone.replayCache : null, blackhole, peerReportIds),
             environment.manifestVerifier(),
             environment.receiptVerifier(),
@@ -120,50 +121,38 @@ public final class HostileWindow {
             meeting,
             attack == null ? List::of : createFinalMessages(attack),
             attack == Attack.STALL);
-    phone.localJunk.observeConnection(meeting.getStatistics());
+    phone.strategy.observeConnection(meeting.getStatistics());
     if (attack == Attack.REPLAY) {
       phone.recordedMessages = endpoint.getRecordedMessages();
     }
     return endpoint;
   }
 
-  /** The costly claims that the ember policy needs get a connection after the junk, if possible. */
   private HostileIntake.Blackhole selectBlackhole(@Nullable Attack attack) {
     if (attack == Attack.BLACKHOLE) {
-      return HostileIntake.Blackhole.HALF;
+      return phone.strategy.getBlackhole();
     }
     if (!hasAttack(Attack.BLACKHOLE) || connectionCount > 0) {
       return HostileIntake.Blackhole.NONE;
     }
-    return phone.environment.isAgainstEmber() && !hasAttack(Attack.RECONNECT)
-        ? HostileIntake.Blackhole.HALF
-        : HostileIntake.Blackhole.LAST_CHUNK;
+    return hasBlackholeConnection()
+        ? HostileIntake.Blackhole.LAST_CHUNK
+        : phone.strategy.getBlackhole();
+  }
+
+  /** Claims that cost more than one chunk get their own connection after the junk, if possible. */
+  private boolean hasBlackholeConnection() {
+    return hasAttack(Attack.RECONNECT)
+        && phone.strategy.getBlackhole() != HostileIntake.Blackhole.LAST_CHUNK;
   }
 
   private Stream<HostileReport> drawJunk(int maxCount) {
-    boolean canUsePool = hasAttack(Attack.PAID_JUNK);
-    boolean canDoubleSpend = hasAttack(Attack.DOUBLE_SPEND);
-    if (!canUsePool && !canDoubleSpend) {
+    if (!hasAttack(Attack.PAID_JUNK) && !hasAttack(Attack.DOUBLE_SPEND)) {
       return Stream.empty();
     }
     // The server takes whatever is offered, and a visit is long.
-    int count = isServerVisit ? MAX_JUNK_OFFERS : maxCount;
-    Supplier<@Nullable HostileReport> supplier =
-        () -> phone.junk.drawValidJunk(null, canUsePool, canDoubleSpend);
-    // The first connection uses up the allowances of the priority classes.
-    Stream<HostileReport> junk =
-        phone.environment.isAgainstEmber() && connectionCount == 0 && !isServerVisit
-            ? PriorityJunk.drawReports(
-                count, kind -> phone.junk.drawValidJunk(kind, canUsePool, canDoubleSpend))
-            : generateReports(count, supplier);
-    return phone.environment.isAgainstEmber()
-        ? Stream.concat(
-            phone
-                .localJunk
-                .listReports(canDoubleSpend ? phone.junk::drawSlowLinkJunk : supplier)
-                .stream(),
-            junk)
-        : junk;
+    return phone.strategy.drawJunk(
+        isServerVisit ? MAX_JUNK_OFFERS : maxCount, connectionCount == 0 && !isServerVisit);
   }
 
   private Stream<HostileReport> drawOffers(Attack attack) {
@@ -178,17 +167,10 @@ public final class HostileWindow {
     };
   }
 
-  private static Stream<HostileReport> generateReports(
-      int maxCount, Supplier<@Nullable HostileReport> supplier) {
-    return Stream.generate(supplier).limit(maxCount).filter(Objects::nonNull);
-  }
-
   /** Returns a report with a valid manifest and payment: an honest one at times, else junk. */
   private @Nullable HostileReport drawRealReport() {
     HostileReport honest = drawHonestReport();
-    return honest != null && phone.random.nextInt(4) == 0
-        ? honest
-        : phone.junk.drawValidJunk(null, true, false);
+    return honest != null && phone.random.nextInt(4) == 0 ? honest : phone.junk.drawPaidJunk();
   }
 
   private HostileReport drawUnpaidReport() {

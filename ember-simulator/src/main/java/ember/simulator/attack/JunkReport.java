@@ -9,7 +9,6 @@ import ember.core.report.PaidManifest;
 import ember.core.report.ReportId;
 import ember.core.token.Token;
 import ember.core.token.TokenTags;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,20 +23,18 @@ final class JunkReport {
 
   @SuppressWarnings("NullAway.Init") // getPaidManifest is only called after construction.
   JunkReport(JunkFactory factory, long sizeBytes, ReportKind kind, List<Token> tokens, long salt) {
-    List<Manifest.TokenKey> keys = new ArrayList<>(tokens.size());
-    for (Token token : tokens) {
-      keys.add(new Manifest.TokenKey(token.denominationIndex(), token.key().publicKey()));
-    }
     LabelledHasher hasher = factory.profile().getHasher();
     ByteString commitment = new ReportId(0, 0, 0, salt).toByteString();
     JunkContent content = factory.content();
-    this.manifest = new Manifest(sizeBytes, content.getMerkleRoot(sizeBytes), commitment, keys);
+    this.manifest =
+        Manifest.createForTokens(sizeBytes, content.getMerkleRoot(sizeBytes), commitment, tokens);
     this.tokens = tokens;
     this.signer = factory.signer();
     this.firstTokenFingerprint =
-        keys.isEmpty()
+        tokens.isEmpty()
             ? 0
-            : TokenTags.getFingerprint(TokenTags.computeTag(hasher, keys.get(0).publicKey()));
+            : TokenTags.getFingerprint(
+                TokenTags.computeTag(hasher, tokens.get(0).key().publicKey()));
     this.report =
         new HostileReport(
             Manifest.computeReportId(hasher, manifest.encode()),

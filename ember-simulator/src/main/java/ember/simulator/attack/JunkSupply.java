@@ -1,7 +1,6 @@
 package ember.simulator.attack;
 
 import com.google.protobuf.ByteString;
-import ember.core.buffer.ReceiptStore;
 import ember.core.chunk.ChunkLayout;
 import ember.core.crypto.RandomBytes;
 import ember.core.crypto.VerificationException;
@@ -10,10 +9,14 @@ import ember.core.network.ReportKind;
 import ember.core.report.Manifest;
 import ember.core.report.PaidManifest;
 import ember.core.token.Token;
+import ember.simulator.scenario.Attack;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Draws the junk that one hostile phone offers: paid, double-spent, unpaid, corrupt or stalled. */
@@ -27,12 +30,17 @@ final class JunkSupply {
   private final JunkFactory factory;
   private final JunkStock ownReports;
   private final Random random;
+  private final boolean canUsePool;
+  private final boolean canDoubleSpend;
 
-  JunkSupply(HostileEnvironment environment, List<Token> ownTokens, Random random) {
+  JunkSupply(
+      Set<Attack> attacks, HostileEnvironment environment, List<Token> ownTokens, Random random) {
     this.environment = environment;
     this.factory = environment.pool().getFactory();
     this.ownReports = new JunkStock(factory.spendTokens(ownTokens));
     this.random = random;
+    this.canUsePool = attacks.contains(Attack.PAID_JUNK);
+    this.canDoubleSpend = attacks.contains(Attack.DOUBLE_SPEND);
   }
 
   /** Draws junk of {@code kind}, or of any kind if that is null. */
@@ -48,36 +56,58 @@ final class JunkSupply {
     return reports.isEmpty() ? null : Tampering.pickRandom(reports, random);
   }
 
+  /** Returns a lazy stream of the reports that {@code maxCount} calls of {@code supplier} give. */
+  static Stream<HostileReport> generateReports(
+      int maxCount, Supplier<@Nullable HostileReport> supplier) {
+    return Stream.generate(supplier).limit(maxCount).filter(Objects::nonNull);
+  }
+
+  boolean canDoubleSpend() {
+    return canDoubleSpend;
+  }
+
+  /** Returns junk that is the first use of its tokens, and not yet delivered if possible. */
+  @Nullable HostileReport drawPaidJunk() {
+    JunkReport junk = drawUsableJunk(null, false);
+    return junk == null ? null : junk.getReport();
+  }
+
   /**
    * Returns junk that a peer would take if possible. Double spending gets a token tagged, which
    * lowers the priority of its paid junk. So with both attacks, a token is spent again once its
-   * first report has been delivered, and only rarely before that. The ember policy spreads no junk
-   * by itself, so against it every report is new: one copy waits longest for a receipt.
+   * first report has been delivered, and only rarely before that.
+   *
+   * @param prefersNewId whether a double spender spends the tokens again for every report
    */
-  @Nullable HostileReport drawValidJunk(
-      @Nullable ReportKind kind, boolean canUsePool, boolean canDoubleSpend) {
-    ReceiptStore receipts = environment.receiptStore();
+  @Nullable HostileReport drawValidJunk(@Nullable ReportKind kind, boolean prefersNewId) {
+    JunkReport junk = drawUsableJunk(kind, canDoubleSpend);
+    if (junk == null) {
+      return null;
+    }
+    boolean isFresh =
+        canDoubleSpend
+            && (!canUsePool || prefersNewId || isDelivered(junk) || random.nextInt(16) == 0);
+    return (isFresh ? factory.spendAgain(junk, random) : junk).getReport();
+  }
+
+  /** Returns the first of {@link #MAX_DRAWS} draws that is not tagged, or else the last. */
+  private @Nullable JunkReport drawUsableJunk(@Nullable ReportKind kind, boolean allowsDelivered) {
     JunkReport junk = null;
-    boolean isDelivered = false;
     for (int i = 0; i < MAX_DRAWS; i++) {
       junk = drawJunk(kind);
-      if (junk == null) {
-        return null;
-      }
-      isDelivered = receipts.findBatch(junk.getReport().id()) != null;
-      if ((canDoubleSpend || !isDelivered)
-          && !receipts.isTokenConflicted(junk.getFirstTokenFingerprint())) {
+      if (junk == null || ((allowsDelivered || !isDelivered(junk)) && !isTagged(junk))) {
         break;
       }
     }
-    Objects.requireNonNull(junk);
-    boolean isFresh =
-        canDoubleSpend
-            && (!canUsePool
-                || isDelivered
-                || environment.isAgainstEmber()
-                || random.nextInt(16) == 0);
-    return (isFresh ? factory.spendAgain(junk, random) : junk).getReport();
+    return junk;
+  }
+
+  private boolean isDelivered(JunkReport junk) {
+    return environment.receiptStore().findBatch(junk.getReport().id()) != null;
+  }
+
+  private boolean isTagged(JunkReport junk) {
+    return environment.receiptStore().isTokenConflicted(junk.getFirstTokenFingerprint());
   }
 
   /**
@@ -88,9 +118,7 @@ final class JunkSupply {
     long sizeBytes = SLOW_LINK_TOKEN_COUNT * environment.profile().getTokenBytes();
     for (int i = 0; i < MAX_DRAWS * MAX_DRAWS; i++) {
       JunkReport junk = drawJunk(ReportKind.NORMAL);
-      if (junk != null
-          && junk.getReport().sizeBytes() >= sizeBytes
-          && !environment.receiptStore().isTokenConflicted(junk.getFirstTokenFingerprint())) {
+      if (junk != null && junk.getReport().sizeBytes() >= sizeBytes && !isTagged(junk)) {
         return factory.spendOnSmallerReport(junk, sizeBytes, random).getReport();
       }
     }
