@@ -52,7 +52,7 @@ Five bugs were planted in the jar to show that the harness can fail:
 | A killed phone was not charged for chunks written after its last checkpoint, so it could exceed its buffer. In the test, 15 kB was charged for over 800 kB. | The harness, in one of five runs: a courier above its limit. The cause was inferred and then reproduced. | A start probes each missing chunk of a partial and charges the written ones. `PartialChargeTest` |
 | On a full disk, the first receipt batch that could not be stored ended the upload. Real processes escaped only when a chunk won the race against the batch. | Reading. A test even expected the exception. | The meeting goes on without storing the batch. `FaultyDiskDeliveryTest` |
 | A read error in one report ended every upload at that report, and the order of an upload is fixed. With a lost index it also kept the phone from opening. | Reading | Only that transfer ends. `FaultyDiskDeliveryTest` |
-| `phone start` on a full disk could not write its control file and never tried again, so captures and all other commands on that phone waited until it ended. | The harness, as timeouts in three of fifteen runs | It retries the write. Checked once by a script on a tmpfs; there is no test in the repository. |
+| `phone start` on a full disk could not write its control file and never tried again, so captures and all other commands on that phone waited until it ended. | The harness, as timeouts in three of fifteen runs | It retries the write. `PhoneCommandsIT` |
 | A peer that fetches a report repeatedly learns whether it is the sender's own. | Reading | Not fixed: the routing depends on promoting own reports. `docs/threat-model.md` states it. |
 | `reconnectsDoNotReplaceTheLinkHistory` passed with its guard removed, and `cancelsOnlyOnALinkFarSlowerThanUsual` with a threshold of 0.99. | Mutating `LinkHistory` | Each has a further case, and now fails on those mutants. |
 

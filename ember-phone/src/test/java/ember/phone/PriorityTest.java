@@ -105,6 +105,26 @@ class PriorityTest {
   }
 
   @Test
+  void previewThatWasDamagedAtTheStartIsOfferedOnceRepaired() throws IOException {
+    TestPhone reporter = enrollRelay(QUOTA_BYTES);
+    ReportId previewId =
+        captureReport(reporter, 1, ORIGINAL_BYTES, CaptureDetails.of("photo")).previewId();
+    TestPhone soundCopy = reporter.copy();
+    reporter.flipBit(TestPhone.getReportPath(previewId), 5);
+    TestPhone courier = enrollPhone(0, ORIGINAL_BYTES / 2, true);
+    TestNetwork.meet(reporter, courier);
+    assertThat(courier.verifyCompleteReports()).isEmpty();
+    reporter.kill();
+    assertThat(reporter.getStatus().incompleteReportCount()).isOne();
+
+    TestNetwork.meet(reporter, soundCopy);
+    assertThat(reporter.getStatus().incompleteReportCount()).isZero();
+    courier.clockMillis.addAndGet(3_600_000);
+    TestNetwork.meet(reporter, courier);
+    assertThat(courier.verifyCompleteReports()).containsExactly(previewId);
+  }
+
+  @Test
   void urgentCaptureFallsBackWhenItsTokensRunOut() throws IOException {
     // This quota includes two urgent tokens.
     TestPhone phone = enrollRelay(QUOTA_BYTES);

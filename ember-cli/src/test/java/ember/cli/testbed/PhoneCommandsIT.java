@@ -3,14 +3,18 @@ package ember.cli.testbed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ember.disk.Disk;
+import ember.phone.storage.PhoneDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A reporter with a passphrase, a card and a wipe, through the commands that people type. */
@@ -18,8 +22,10 @@ final class PhoneCommandsIT {
   @AutoClose private final EmberProcesses ember = new EmberProcesses();
   @TempDir private Path directory;
 
+  /** The timeout ends a command that waits for a phone that never serves it. */
   @Test
-  void capturesConcurrentlyUsesACardAndWipesARunningPhone() throws IOException {
+  @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void capturesConcurrentlyUsesACardAndWipesAPhoneThatStartedOnAFullDisk() throws IOException {
     Path serverData = directory.resolve("server");
     ember.runCommand("network", "init", "--data", serverData);
     String server =
@@ -40,7 +46,12 @@ final class PhoneCommandsIT {
     assertThat(output.lines().filter(line -> line.startsWith("Captured"))).hasSize(2);
     assertThat(output.lines().filter(line -> line.startsWith("Already captured"))).hasSize(2);
 
+    // The first write of the control file fails as on a full disk, and that removes the link.
+    Files.createSymbolicLink(
+        directory.resolve("phone").resolve(PhoneDirectory.CONTROL + Disk.TEMPORARY_SUFFIX),
+        Path.of("/dev/full"));
     Process running = startPhone("start", "--listen", "127.0.0.1:0");
+    assertThat(running.inputReader(UTF_8).readLine()).contains("No space left on device");
     assertThat(running.inputReader(UTF_8).readLine()).startsWith("Listening on");
     Files.createFile(directory.resolve("empty"));
     assertThat(runPhone(1, "capture", "empty", "absent")).contains("is empty", "no such file");

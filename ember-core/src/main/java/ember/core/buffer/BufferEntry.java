@@ -1,6 +1,7 @@
 package ember.core.buffer;
 
 import ember.core.chunk.ChunkLayout;
+import ember.core.meeting.Offer;
 import ember.core.range.RangeSet;
 import ember.core.report.ReportId;
 import ember.core.report.ReportSummary;
@@ -18,9 +19,7 @@ final class BufferEntry implements HeldReport {
   /** Chunks that a crash or damage took out of a partial. Their space stays allocated. */
   private RangeSet unlistedChunks;
 
-  /** Whether the report was ever complete. From then on only a receipt deletes it. */
   boolean isAccepted;
-
   boolean isConflicted;
   boolean isUploaded;
   boolean isRemoved;
@@ -46,6 +45,10 @@ final class BufferEntry implements HeldReport {
 
   ReportState getState() {
     return new ReportState(isOwn, isUploaded, handoverCount, routingState, progressMillis);
+  }
+
+  Offer createOffer(int hint, RangeSet chunks) {
+    return new Offer(getId(), summary.sizeBytes(), summary.kind(), hint, chunks);
   }
 
   void setChunks(RangeSet chunks) {
@@ -80,6 +83,11 @@ final class BufferEntry implements HeldReport {
   @Override
   public boolean isComplete() {
     return partialChunks == null;
+  }
+
+  @Override
+  public boolean isAccepted() {
+    return isAccepted;
   }
 
   @Override

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import ember.core.chunk.ChunkLayout;
 import ember.core.crypto.SignedStatement;
 import ember.core.crypto.VerificationException;
+import ember.core.meeting.Intake;
 import ember.core.meeting.Meeting;
 import ember.core.meeting.MeetingStatistics;
+import ember.core.meeting.OfferSource;
 import ember.core.network.ReportKind;
 import ember.core.range.RangeSet;
 import ember.core.receipt.BatchId;
@@ -110,24 +112,29 @@ public final class PhoneNode {
 
   /** Starts a meeting with another phone. */
   public Meeting startMeeting() {
-    return createMeeting(false);
+    discardIdlePartials();
+    MeetingStatistics statistics = new MeetingStatistics();
+    return createMeeting(
+        new PhoneOfferSource(parts, environment.random()),
+        new PhoneIntake(parts, statistics, this::savePolicyState),
+        statistics);
   }
 
   /** Starts a meeting with the server, which the link has authenticated. */
   public Meeting startUpload() {
-    return createMeeting(true);
+    discardIdlePartials();
+    return createMeeting(
+        new UploadOfferSource(parts),
+        new UploadIntake(policy.getServerChunks(), this::savePolicyState),
+        new MeetingStatistics());
   }
 
-  private Meeting createMeeting(boolean isUpload) {
-    discardIdlePartials();
-    MeetingStatistics statistics = new MeetingStatistics();
+  private Meeting createMeeting(OfferSource source, Intake intake, MeetingStatistics statistics) {
     return new Meeting(
         receiptLog,
         requests,
-        new PhoneOfferSource(parts, isUpload, environment.random()),
-        isUpload
-            ? new UploadIntake(policy.getServerChunks(), this::savePolicyState)
-            : new PhoneIntake(parts, statistics, this::savePolicyState),
+        source,
+        intake,
         environment.manifestVerifier(),
         environment.receiptVerifier(),
         statistics);

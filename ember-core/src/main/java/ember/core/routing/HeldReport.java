@@ -11,6 +11,14 @@ public interface HeldReport {
 
   boolean isComplete();
 
+  /**
+   * Returns whether it was ever complete, even if damage has since removed chunks. From then on
+   * only a receipt deletes it.
+   */
+  default boolean isAccepted() {
+    return isComplete();
+  }
+
   /** Returns whether this phone captured it. No field that a peer sees may reveal this. */
   boolean isOwn();
 

@@ -29,7 +29,7 @@ final class PreviewQueues {
       queues.add(new ArrayList<>());
     }
     for (HeldReport report : reports) {
-      if (report.getSummary().kind() == ReportKind.PREVIEW && report.isComplete()) {
+      if (report.getSummary().kind() == ReportKind.PREVIEW && report.isAccepted()) {
         addPreview(report);
       }
     }

@@ -130,7 +130,7 @@ public final class PriorityPolicy implements RoutingPolicy {
 
   @Override
   public void recordReceipt(HeldReport report) {
-    if (isPreview(report) && report.isComplete()) {
+    if (isPreview(report) && report.isAccepted()) {
       previews.recordDeletion(report);
     } else if (!PriorityLevel.hasState(report)) {
       normal.recordReceipt(report);
