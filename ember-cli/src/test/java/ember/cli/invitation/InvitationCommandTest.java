@@ -2,14 +2,12 @@ package ember.cli.invitation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import ember.cli.EmberCommand;
+import ember.cli.InProcessCommands;
 import ember.core.network.NetworkKeys;
 import ember.core.network.ProfileBuilder;
 import ember.disk.LocalDisk;
 import ember.server.ServerDirectory;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -38,14 +36,7 @@ class InvitationCommandTest {
     List<String> arguments =
         new ArrayList<>(List.of("invitation", subcommand, "--data=" + directory.resolve("server")));
     arguments.addAll(List.of(options));
-    StringWriter output = new StringWriter();
-    int exitCode =
-        EmberCommand.createCommandLine()
-            .setOut(new PrintWriter(output, true))
-            .setErr(new PrintWriter(output, true))
-            .execute(arguments.toArray(String[]::new));
-    assertThat(exitCode).as(output.toString()).isEqualTo(expectedExitCode);
-    return output.toString();
+    return InProcessCommands.runCommand(expectedExitCode, arguments);
   }
 
   private String writeRoster(String content) throws IOException {
