@@ -102,7 +102,10 @@ final class RunCommand implements Callable<Integer> {
       description = "A further JVM option for every phone, as in --phone-jvm-option=-Xmx96m.")
   private List<String> phoneJvmOptions = new ArrayList<>();
 
-  @ArgGroup(exclusive = false, heading = "To store in an empty bucket instead of server/:%n")
+  @Option(names = "--servers", paramLabel = "SERVER_DIR", description = "Start no server. Couriers upload to the running servers of the new network in this data directory, which only part 1 reads.")
+private @Nullable Path externalServerDirectory;
+
+@ArgGroup(exclusive = false, heading = "To store in an empty bucket instead of server/:%n")
   private @Nullable S3Options s3Options;
 
   @Mixin private ShardOptions shardOptions;
@@ -122,7 +125,8 @@ final class RunCommand implements Callable<Integer> {
     options.resumes = resumes;
     options.phoneJvmOptions = phoneJvmOptions;
     options.store = s3Options == null ? null : s3Options.readSettings();
-    options.shard = shardOptions.createPlan();
+    options.externalServerDirectory = externalServerDirectory;
+options.shard = shardOptions.createPlan();
     Optional<Testbed.Result> result =
         Testbed.runScenario(
             ScenarioReader.readScenario(scenarioDirectory),

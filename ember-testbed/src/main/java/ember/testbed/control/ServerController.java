@@ -23,26 +23,21 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.List;
+import java.util.Objects;
+import ember.testbed.timeline.Event.MeetingEvent;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Controls the server, and looks into its store whenever it issues a receipt. */
 public final class ServerController extends NodeController {
-  private final ReceiptVerifier verifier;
   private final Set<ObservedBatch> recordedBatches = ConcurrentHashMap.newKeySet();
   private Path directory;
-  private Ledger ledger;
+  private ReceiptAuditor auditor;
 
   ServerController(RunContext context) throws IOException {
     super(SERVER, context);
-    verifier = new ProfileReceiptVerifier(context.profile(), BouncyCastleSignatures.INSTANCE);
-    directory = context.directory().getServerDirectory();
-    ledger = openLedger(directory);
-  }
-
-  private static Ledger openLedger(Path directory) throws IOException {
-    try (ServerDirectory opened = ServerDirectory.open(directory)) {
-      return opened.openLedger();
-    }
+    directory = Objects.requireNonNullElse(context.externalServerDirectory(), context.directory().getServerDirectory());
+    auditor = new ReceiptAuditor(context, directory);
   }
 
   /** Starts the server's first process, and returns the address at which phones enroll. */
@@ -66,43 +61,36 @@ public final class ServerController extends NodeController {
 
   @Override
   void observeStep(int eventIndex, long timeMicros, Observation observation) throws IOException {
-    for (ObservedBatch batch : observation.getIssuedBatchesList()) {
-      if (recordedBatches.add(batch)) {
-        ReceiptRecord.Builder receipt =
-            ReceiptRecord.newBuilder().setTimeMicros(timeMicros).setBatch(batch);
-        addMissingReports(receipt, Batches.toStatement(batch));
-        context
-            .history()
-            .appendRecord(createRecord(eventIndex, timeMicros).addReceipts(receipt).build());
-      }
-    }
+    recordBatches(eventIndex, timeMicros, observation.getIssuedBatchesList());
   }
 
-  private void addMissingReports(ReceiptRecord.Builder receipt, SignedStatement statement)
-      throws IOException {
-    try {
-      for (ReportId id : verifier.verifyBatch(statement).getReportIds()) {
-        try {
-          ledger.openReport(id).close();
-        } catch (NoSuchFileException e) {
-          receipt.addMissingReportIds(id.toByteString());
-        }
+  /** Records the batches that external servers have stored by the end of {@code visit}. */
+  public void recordStoredBatches(int eventIndex, MeetingEvent visit) throws IOException {
+    recordBatches(eventIndex, visit.endMicros(), auditor.listNewBatches());
+  }
+
+  private void recordBatches(int eventIndex, long timeMicros, List<ObservedBatch> batches) throws IOException {
+    for (ObservedBatch batch : batches) {
+      if (recordedBatches.add(batch)) {
+        ReceiptRecord receipt = auditor.auditBatch(batch, timeMicros);
+        context.history().appendRecord(createRecord(eventIndex, timeMicros).addReceipts(receipt).build());
       }
-    } catch (VerificationException invalid) {
-      // The checker reports it.
     }
   }
 
   /** Healing runs on a copy, so that the result keeps the store as the scenario left it. */
   @Override
   void prepareHealing(boolean isReplay) throws IOException {
+    if (context.hasExternalServers()) {
+      return;
+    }
     Path original = context.directory().getServerDirectory();
     directory = context.directory().getHealingServerDirectory();
     if (!isReplay) {
       DirectoryTrees.copyTree(
           original, directory, file -> file.startsWith(original.resolve("store")));
     }
-    ledger = openLedger(directory);
+    auditor = new ReceiptAuditor(context, directory);
   }
 
   @Override

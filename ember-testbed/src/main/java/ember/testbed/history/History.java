@@ -93,8 +93,9 @@ public final class History {
   private void addReceipt(ReceiptRecord receipt, ReceiptVerifier verifier) {
     try {
       VerifiedBatch batch = verifier.verifyBatch(Batches.toStatement(receipt.getBatch()));
-      batchesByDigest.putIfAbsent(
-          Batches.computeDigest(batch.getStatement()), new IssuedBatch(batch, receipt));
+      // A courier's record of a batch says nothing of the store, and must not hide the server's.
+batchesByDigest.merge( Batches.computeDigest(batch.getStatement()), new IssuedBatch(batch, receipt),
+ (known, added) -> receipt.getMissingReportIdsCount() > 0 ? added : known);
       for (ReportId id : batch.getReportIds()) {
         receiptMicrosById.merge(id, receipt.getTimeMicros(), Math::min);
       }

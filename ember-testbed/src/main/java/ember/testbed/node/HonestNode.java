@@ -42,7 +42,9 @@ final class HonestNode implements RadioNode {
   PhoneReply runCommand(PhoneCommand command) throws IOException {
     clock.advanceTo(command.getTimeMillis());
     clock.setOffsetMillis(command.getClockOffsetMillis());
-    return command.hasCapture()
+    if (command.hasUpload()) {
+ return PhoneReply.newBuilder().setUpload(new DirectUpload(phone, clock, command.getUpload()).runUpload()).build(); }
+ return command.hasCapture()
         ? captureFile(command.getCapture())
         : PhoneReply.getDefaultInstance();
   }

@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** Drives a node's connections of one window through the shaper's steps. */
 final class RadioWindow {
-  private final TrafficObserver observer = new TrafficObserver();
+  private final TrafficObserver observer = TrafficObserver.createForOwnEnd();
   private final WindowPeer peer;
 
   /** In polling order: a connection moves to the end when it has sent a frame. */

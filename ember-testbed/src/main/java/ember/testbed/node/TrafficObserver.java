@@ -15,6 +15,20 @@ import org.jspecify.annotations.Nullable;
 /** Records messages between the decrypted link and the node's own code. Not thread-safe. */
 final class TrafficObserver {
   private final Observation.Builder observation = Observation.newBuilder();
+  private final boolean observesServer;
+
+  private TrafficObserver(boolean observesServer) {
+    this.observesServer = observesServer;
+  }
+
+  static TrafficObserver createForOwnEnd() {
+    return new TrafficObserver(false);
+  }
+
+  /** For a link to an external server: also records the payload it is sent and what it issues. */
+  static TrafficObserver createForBothEnds() {
+    return new TrafficObserver(true);
+  }
 
   Endpoint observeEndpoint(Endpoint endpoint, MeetingStatistics statistics) {
     return new ObservedEndpoint(endpoint, statistics);
@@ -29,7 +43,10 @@ final class TrafficObserver {
     addRefusals("storage-failure", 1);
   }
 
-  private void addRefusals(String reason, int count) {
+  private void recordPayload(Message message) { if (message instanceof Message.Chunks || message instanceof Message.Manifest) {
+ observation.setReceivedPayloadBytes( observation.getReceivedPayloadBytes() + MessageCodec.computeWireBytes(message)); } }
+
+ private void addRefusals(String reason, int count) {
     observation.putRefusalCounts(reason, observation.getRefusalCountsOrDefault(reason, 0) + count);
   }
 
@@ -54,16 +71,14 @@ final class TrafficObserver {
     public void receiveMessage(Message message) throws ProtocolViolationException {
       if (message instanceof Message.Batch batch) {
         observation.addReceivedBatchDigests(Batches.computeDigest(batch.statement()));
-      } else if (message instanceof Message.Chunks || message instanceof Message.Manifest) {
-        observation.setReceivedPayloadBytes(
-            observation.getReceivedPayloadBytes() + MessageCodec.computeWireBytes(message));
-      }
+      if (observesServer) { recordIssuedBatch(batch.statement()); } } recordPayload(message);
       endpoint.receiveMessage(message);
     }
 
     @Override
     public @Nullable Message pollMessage(int maxChunkCount) {
-      return endpoint.pollMessage(maxChunkCount);
+      Message message = endpoint.pollMessage(maxChunkCount);
+ if (observesServer && message != null) { recordPayload(message); } return message;
     }
 
     @Override

@@ -39,12 +39,36 @@ record EventDriver(
     } else if (event instanceof FinishEvent finish) {
       nodes.getNode(finish.node()).finishScenario(eventIndex, finish);
     } else if (event instanceof MeetingEvent meeting) {
-      if (nodes.isLocal(meeting.initiator())) {
+      if (meeting.responder() == SERVER && context.hasExternalServers()) {
+ runExternalVisit(eventIndex, meeting); } else if (nodes.isLocal(meeting.initiator())) {
         shapeMeeting(eventIndex, meeting);
       } else {
         relayMeeting(eventIndex, meeting);
       }
     }
+  }
+
+  /**
+   * The first shard carries none of the bytes. It only keeps the visits in scenario order, and looks
+   * into the store after each. A visit that a crash interrupted is repeated out of order.
+   */
+  private void runExternalVisit(int eventIndex, MeetingEvent visit) throws IOException {
+    if (!nodes.isLocal(SERVER)) {
+      Participant firstShard = shardClient.requestMeeting(0, eventIndex);
+      nodes.getPhone(visit.initiator()).visitExternalServers(eventIndex, visit);
+      if (firstShard != null) {
+        firstShard.closeWindow(Traffic.NONE);
+      }
+      return;
+    }
+    if (nodes.isLocal(visit.initiator())) {
+      nodes.getPhone(visit.initiator()).visitExternalServers(eventIndex, visit);
+    } else {
+      MessageStream courierShard = relay.waitForShaper(eventIndex);
+      recordStart(eventIndex, SERVER, visit);
+      MeetingRelay.waitForWindowEnd(courierShard);
+    }
+    nodes.getServer().recordStoredBatches(eventIndex, visit);
   }
 
   private void shapeMeeting(int eventIndex, MeetingEvent meeting) throws IOException {

@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import ember.phone.storage.PhoneDirectory;
 import java.util.Map;
 
 /** What happens before the blackout: the network is created and every phone enrolls. */
@@ -41,7 +42,7 @@ record Provisioning(
   /** Creates the network, gets it from the first shard, or reads that of an interrupted run. */
   Invitations prepareNetwork() throws IOException {
     if (!options.resumes) {
-      return options.shard.isFirst() ? createNetwork() : client.requestInvitations();
+      return options.shard.isFirst() ? createInvitations() : client.requestInvitations();
     }
     if (!Files.exists(getMarkerFile())) {
       throw new IOException(
@@ -52,22 +53,28 @@ record Provisioning(
     return Invitations.parseFrom(Files.readAllBytes(getMarkerFile()));
   }
 
-  private Invitations createNetwork() throws IOException {
+  private Path createNetwork() throws IOException {
     NetworkKeys keys =
         NetworkKeys.generate(TokenSizing.createProfileBuilder(scenario), new SecureRandom());
     ServerDirectory.initializeNetwork(new LocalDisk(), directory.getServerDirectory(), keys);
     if (options.store != null) {
       StoreMigration.moveToBucket(directory.getServerDirectory(), options.store, Progress.NONE);
     }
-    List<Grant> grants =
+    return directory.getServerDirectory(); }
+
+private Invitations createInvitations() throws IOException {
+Path external = options.externalServerDirectory;
+List<Grant> grants =
         scenario.phones().stream()
             .map(phone -> new Grant("", phone.quotaBytes(), phone.role() == Role.COURIER))
             .toList();
     Invitations.Builder invitations =
         Invitations.newBuilder()
-            .setEncodedProfile(keys.profile().encode())
+            
             .setStartEpochMillis(System.currentTimeMillis());
-    try (ServerDirectory server = ServerDirectory.open(directory.getServerDirectory())) {
+    try (ServerDirectory server = ServerDirectory.open(external != null ? external : createNetwork())) {
+ if (external != null) { ExternalServers.checkNetwork(scenario, server); }
+ invitations.setEncodedProfile(server.getProfile().encode());
       List<InvitationCode> codes =
           server.openMembership().getInvitations().createInvitations(grants);
       for (int index = 0; index < codes.size(); index++) {
@@ -81,11 +88,8 @@ record Provisioning(
   void enrollPhones(LocalNodes nodes, Invitations invitations) throws IOException {
     boolean isFirst = options.shard.isFirst();
     listener.startPhase("Enrolling", nodes.listPhoneIndexes().size());
-    String address =
-        isFirst
-            ? nodes.getServer().startEnrollment(options.shard.getEnrollmentAddress())
-            : invitations.getEnrollmentAddress();
-    coordinator.publishInvitations(invitations.toBuilder().setEnrollmentAddress(address).build());
+    List<String> addresses = isFirst ? startEnrollment(nodes, invitations) : invitations.getEnrollmentAddressesList();
+coordinator.publishInvitations(invitations.toBuilder().addAllEnrollmentAddresses(addresses).build());
     int threadCount = Math.min(options.jobCount, Runtime.getRuntime().availableProcessors());
     new ParallelIo(DaemonThreads.createPool("testbed-enrollment", threadCount))
         .forEachItem(
@@ -93,7 +97,7 @@ record Provisioning(
             phoneIndex -> {
               Enrollment.Builder enrollment =
                   Enrollment.newBuilder()
-                      .setServerAddress(address)
+                      .setServerAddress(addresses.get(phoneIndex % addresses.size()))
                       .setInvitationCode(invitations.getCodesByPhoneOrThrow(phoneIndex));
               nodes.getPhone(phoneIndex).enrollPhone(enrollment.build());
               listener.finishStep();
@@ -108,7 +112,11 @@ record Provisioning(
     new LocalDisk().writeAtomically(getMarkerFile(), invitations.toByteArray());
   }
 
-  private Path getMarkerFile() {
+  private List<String> startEnrollment(LocalNodes nodes, Invitations invitations) throws IOException {
+ return options.externalServerDirectory != null ? PhoneDirectory.parseProfile(invitations.getEncodedProfile()).getServerAddresses()
+  : List.of(nodes.getServer().startEnrollment(options.shard.getEnrollmentAddress())); }
+
+private Path getMarkerFile() {
     return directory.getWork().resolve("enrolled-" + Long.toHexString(runDigest));
   }
 }

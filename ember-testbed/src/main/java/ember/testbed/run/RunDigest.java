@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** Identifies a run, so that neither a shard nor a resumed run can mix two of them. */
 final class RunDigest {
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
 
   private RunDigest() {}
 
@@ -24,7 +24,7 @@ final class RunDigest {
             scenario.seed(),
             scenario.roundTripMicros(),
             options.policy,
-            options.hasPreviews,
+            options.hasPreviews, options.externalServerDirectory != null,
             options.shard.hosts().size());
     Stream.of(settings, scenario.phones(), scenario.captures(), timeline)
         .flatMap(List::stream)

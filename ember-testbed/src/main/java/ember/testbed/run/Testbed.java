@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import ember.testbed.checker.InspectedReport;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
@@ -39,7 +40,8 @@ public final class Testbed {
     options.checkRanges();
     Scenario scaled = scenario.scaleBytes(options.byteScale);
     List<Event> timeline = TimelineBuilder.buildTimeline(scaled);
-    RunDirectory directory = new RunDirectory(outputDirectory);
+    if (options.externalServerDirectory != null) { ExternalServers.checkTimeline(scaled, timeline); }
+RunDirectory directory = new RunDirectory(outputDirectory);
     if (!options.resumes) {
       if (options.checksResources) {
         ResourceCheck.checkResources(
@@ -57,15 +59,15 @@ public final class Testbed {
       recording = new ShardRun(scaled, timeline, options, directory, jvms, listener).recordRun();
     }
     Optional<Result> result = Optional.empty();
-    if (recording.serverDirectory() != null) {
+    Path serverDirectory = recording.serverDirectory();
+if (serverDirectory != null) {
       History history =
           History.readHistory(
               recording.historyFiles(),
               new ProfileReceiptVerifier(recording.profile(), BouncyCastleSignatures.INSTANCE));
       listener.startPhase("Checking", 1);
-      ViolationLog violations =
-          HistoryChecker.checkPromises(
-              scaled, timeline, history, StoreInspector.inspectStore(recording.serverDirectory()));
+      List<InspectedReport> store = options.createStoreRetry(listener).readStore(() -> StoreInspector.inspectStore(serverDirectory));
+ViolationLog violations = HistoryChecker.checkPromises(scaled, timeline, history, store);
       Map<String, ?> extraKeys =
           Map.of(
               "byte_scale",

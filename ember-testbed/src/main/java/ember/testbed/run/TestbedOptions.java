@@ -5,6 +5,8 @@ import ember.simulator.baseline.Policies;
 import ember.testbed.control.Originals;
 import ember.testbed.shard.ShardPlan;
 import java.util.List;
+import java.nio.file.Path;
+import ember.testbed.control.StoreRetry;
 import org.jspecify.annotations.Nullable;
 
 /** The options of one run. Set the fields before the run starts. */
@@ -37,6 +39,12 @@ public final class TestbedOptions {
   /** The server's store, or null for its data directory. */
   public @Nullable S3Settings store;
 
+  /**
+   * The data directory of a new network whose servers are already running, or null to start a
+   * server. Only the first shard reads it.
+   */
+  public @Nullable Path externalServerDirectory;
+
   /** The files to capture, or null for random ones. */
   public @Nullable Originals originals;
 
@@ -45,7 +53,11 @@ public final class TestbedOptions {
 
   public String nodeClassPath = System.getProperty("java.class.path");
 
-  void checkRanges() {
+  StoreRetry createStoreRetry(RunListener listener) {
+ return new StoreRetry(store != null || externalServerDirectory != null, listener::showNotice); }
+
+ void checkRanges() {
+ if (store != null && externalServerDirectory != null) { throw new IllegalArgumentException("external servers have their own store; omit --store"); }
     Policies.getFactory(policy);
     if (!(byteScale > 0) || Double.isInfinite(byteScale)) {
       throw new IllegalArgumentException("the byte scale must be above 0, not " + byteScale);

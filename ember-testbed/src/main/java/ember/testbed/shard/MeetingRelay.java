@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects local responders to the shapers of other shards. Thread-safe. */
 public final class MeetingRelay {
-  private final BitSet startedEvents;
+  private static final MeetingAnswer READY = MeetingAnswer.newBuilder().setIsReady(true).build();
+
+private final BitSet startedEvents;
   private final Map<Integer, CompletableFuture<MessageStream>> shapersByEvent = new HashMap<>();
 
   /** {@code startedEvents} holds the indexes that an earlier runner recorded. */
@@ -57,7 +59,7 @@ public final class MeetingRelay {
   /** Relays steps until the shaper's connection ends. Only a failure of the node is thrown. */
   public static void relaySteps(MessageStream shaper, LinkEnd responder) throws IOException {
     try (shaper) {
-      Step step = exchangeMessage(shaper, MeetingAnswer.newBuilder().setIsReady(true).build());
+      Step step = exchangeMessage(shaper, READY);
       while (step != null) {
         responder.sendStep(step.toBuilder().clearRole().clearIsLast().build());
         step =
@@ -66,6 +68,10 @@ public final class MeetingRelay {
       }
     }
   }
+
+  /** Lets a window start whose bytes take another path, and blocks until its connection ends. */
+  public static void waitForWindowEnd(MessageStream shaper) throws IOException {
+    try (shaper) { exchangeMessage(shaper, READY); } }
 
   private static @Nullable Step exchangeMessage(MessageStream shaper, MessageLite message) {
     try {

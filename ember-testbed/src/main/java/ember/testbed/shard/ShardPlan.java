@@ -3,6 +3,7 @@ package ember.testbed.shard;
 import ember.link.HostPort;
 import ember.simulator.scenario.Scenario;
 import java.util.List;
+import ember.simulator.scenario.Role;
 
 /**
  * Which shard runs which node. The first shard runs the server and writes the result.
@@ -34,11 +35,13 @@ public record ShardPlan(int index, List<HostPort> hosts) {
     return hosts.size() > 1;
   }
 
-  /** Phones are split in contiguous blocks, because neighbours meet most often. */
+  /**
+   * Phones are split in contiguous blocks, because neighbours meet most often. Couriers, which move
+   * the most bytes and have adjacent indexes, are spread round-robin.
+   */
   public int findShard(Scenario scenario, int node) {
-    return node == Scenario.SERVER
-        ? 0
-        : (int) ((long) node * hosts.size() / scenario.phones().size());
+    if (node == Scenario.SERVER) { return 0; }
+ return scenario.phones().get(node).role() == Role.COURIER ? node % hosts.size() : (int) ((long) node * hosts.size() / scenario.phones().size());
   }
 
   public boolean isLocal(Scenario scenario, int node) {
