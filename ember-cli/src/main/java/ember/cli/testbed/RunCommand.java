@@ -102,10 +102,14 @@ final class RunCommand implements Callable<Integer> {
       description = "A further JVM option for every phone, as in --phone-jvm-option=-Xmx96m.")
   private List<String> phoneJvmOptions = new ArrayList<>();
 
-  @Option(names = "--servers", paramLabel = "SERVER_DIR", description = "Start no server. Couriers upload to the running servers of the new network in this data directory, which only part 1 reads.")
-private @Nullable Path externalServerDirectory;
+  @Option(
+      names = "--servers",
+      paramLabel = "SERVER_DIR",
+      description =
+          "Start no server. Couriers upload to the running servers of the new network in this data directory, which only part 1 reads.")
+  private @Nullable Path externalServerDirectory;
 
-@ArgGroup(exclusive = false, heading = "To store in an empty bucket instead of server/:%n")
+  @ArgGroup(exclusive = false, heading = "To store in an empty bucket instead of server/:%n")
   private @Nullable S3Options s3Options;
 
   @Mixin private ShardOptions shardOptions;
@@ -126,7 +130,7 @@ private @Nullable Path externalServerDirectory;
     options.phoneJvmOptions = phoneJvmOptions;
     options.store = s3Options == null ? null : s3Options.readSettings();
     options.externalServerDirectory = externalServerDirectory;
-options.shard = shardOptions.createPlan();
+    options.shard = shardOptions.createPlan();
     Optional<Testbed.Result> result =
         Testbed.runScenario(
             ScenarioReader.readScenario(scenarioDirectory),

@@ -14,17 +14,25 @@ public final class TokenSizing {
   private TokenSizing() {}
 
   /** The report limit admits the scenario's largest report. */
-public static ProfileBuilder createProfileBuilder(Scenario scenario) {
-long largestBytes = streamSizes(scenario).max().orElse(0);
-return new ProfileBuilder().setTokenBytes(computeTokenBytes(scenario)).setReportLimitBytes(Math.max(ProfileBuilder.DEFAULT_REPORT_LIMIT_BYTES, largestBytes)); }
+  public static ProfileBuilder createProfileBuilder(Scenario scenario) {
+    long largestBytes = streamSizes(scenario).max().orElse(0);
+    return new ProfileBuilder()
+        .setTokenBytes(computeTokenBytes(scenario))
+        .setReportLimitBytes(Math.max(ProfileBuilder.DEFAULT_REPORT_LIMIT_BYTES, largestBytes));
+  }
 
-/** Unless the scenario fixes it, a token is a tenth of the mean report, and at most a 64th of the mean quota. */
-public static long computeTokenBytes(Scenario scenario) {
+  /**
+   * Unless the scenario fixes it, a token is a tenth of the mean report, and at most a 64th of the
+   * mean quota.
+   */
+  public static long computeTokenBytes(Scenario scenario) {
     double meanQuotaBytes =
         scenario.phones().stream().mapToLong(ScenarioPhone::quotaBytes).average().orElse(0);
     double meanReportBytes = streamSizes(scenario).average().orElse(meanQuotaBytes);
     double suitedBytes =
-        Math.min(meanReportBytes / TOKENS_PER_REPORT, meanQuotaBytes / MIN_TOKENS_PER_QUOTA); return Math.max(ProfileBuilder.MIN_TOKEN_BYTES, scenario.tokenBytes().orElse(Math.round(suitedBytes)));
+        Math.min(meanReportBytes / TOKENS_PER_REPORT, meanQuotaBytes / MIN_TOKENS_PER_QUOTA);
+    return Math.max(
+        ProfileBuilder.MIN_TOKEN_BYTES, scenario.tokenBytes().orElse(Math.round(suitedBytes)));
   }
 
   private static LongStream streamSizes(Scenario scenario) {

@@ -9,6 +9,8 @@ import ember.simulator.scenario.ScenarioPhone;
 import ember.testbed.history.CaptureRecord;
 import ember.testbed.history.DiskListing;
 import ember.testbed.history.EventRecord;
+import ember.testbed.history.LinkRecord;
+import ember.testbed.history.ReceiptRecord;
 import ember.testbed.node.AttackSettings;
 import ember.testbed.node.CaptureCommand;
 import ember.testbed.node.Enrollment;
@@ -16,14 +18,12 @@ import ember.testbed.node.PhoneCommand;
 import ember.testbed.node.PhoneReply;
 import ember.testbed.node.PhoneSettings;
 import ember.testbed.node.StartCommand;
-import ember.testbed.timeline.Event;
-import ember.testbed.timeline.Event.CaptureEvent;
-import ember.testbed.timeline.Event.FaultEvent;
-import ember.testbed.history.LinkRecord;
-import ember.testbed.history.ReceiptRecord;
 import ember.testbed.node.UploadCommand;
 import ember.testbed.node.UploadResult;
 import ember.testbed.radio.ObservedBatch;
+import ember.testbed.timeline.Event;
+import ember.testbed.timeline.Event.CaptureEvent;
+import ember.testbed.timeline.Event.FaultEvent;
 import ember.testbed.timeline.Event.MeetingEvent;
 import java.io.IOException;
 import java.io.InputStream;
@@ -87,16 +87,20 @@ public final class PhoneController extends NodeController {
 
   /** Has the phone visit external servers, and records the receipts that they gave it. */
   public void visitExternalServers(int eventIndex, MeetingEvent visit) throws IOException {
-    UploadCommand.Builder window = UploadCommand.newBuilder()
-        .setDurationMillis((visit.endMicros() - visit.timeMicros()) / Micros.MILLISECOND)
-        .setBytesPerSecond(visit.bytesPerSecond());
-    UploadResult result = runCommand(PhoneCommand.newBuilder().setUpload(window), visit.timeMicros()).getUpload();
+    UploadCommand.Builder window =
+        UploadCommand.newBuilder()
+            .setDurationMillis((visit.endMicros() - visit.timeMicros()) / Micros.MILLISECOND)
+            .setBytesPerSecond(visit.bytesPerSecond());
+    UploadResult result =
+        runCommand(PhoneCommand.newBuilder().setUpload(window), visit.timeMicros()).getUpload();
     long endMicros = result.getEndMillis() * Micros.MILLISECOND;
-    EventRecord.Builder record = createRecord(eventIndex, endMicros)
-        .setLink(LinkRecord.newBuilder()
-            .setRadioBytes(result.getRadioBytes())
-            .putAllConnectionCounts(result.getConnectionCountsMap())
-            .setObservation(result.getObservation().toBuilder().clearIssuedBatches()));
+    EventRecord.Builder record =
+        createRecord(eventIndex, endMicros)
+            .setLink(
+                LinkRecord.newBuilder()
+                    .setRadioBytes(result.getRadioBytes())
+                    .putAllConnectionCounts(result.getConnectionCountsMap())
+                    .setObservation(result.getObservation().toBuilder().clearIssuedBatches()));
     for (ObservedBatch batch : result.getObservation().getIssuedBatchesList()) {
       record.addReceipts(ReceiptRecord.newBuilder().setTimeMicros(endMicros).setBatch(batch));
     }

@@ -19,5 +19,10 @@ public record RunContext(
     long startEpochMillis,
     RunDirectory directory,
     NodeLauncher launcher,
-    HistoryFile history, StoreRetry storeRetry, @Nullable Path externalServerDirectory) {
- public boolean hasExternalServers() { return externalServerDirectory != null; } }
+    HistoryFile history,
+    StoreRetry storeRetry,
+    @Nullable Path externalServerDirectory) {
+  public boolean hasExternalServers() {
+    return externalServerDirectory != null;
+  }
+}

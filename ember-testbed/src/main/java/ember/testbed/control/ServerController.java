@@ -2,16 +2,7 @@ package ember.testbed.control;
 
 import static ember.simulator.scenario.Scenario.SERVER;
 
-import ember.core.crypto.BouncyCastleSignatures;
-import ember.core.crypto.SignedStatement;
-import ember.core.crypto.VerificationException;
-import ember.core.receipt.ProfileReceiptVerifier;
-import ember.core.receipt.ReceiptVerifier;
-import ember.core.report.ReportId;
 import ember.link.HostPort;
-import ember.server.ServerDirectory;
-import ember.server.ledger.Ledger;
-import ember.testbed.history.Batches;
 import ember.testbed.history.EventRecord;
 import ember.testbed.history.ReceiptRecord;
 import ember.testbed.node.ServerSettings;
@@ -19,13 +10,12 @@ import ember.testbed.node.StartCommand;
 import ember.testbed.radio.Observation;
 import ember.testbed.radio.ObservedBatch;
 import ember.testbed.timeline.Event;
+import ember.testbed.timeline.Event.MeetingEvent;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.List;
 import java.util.Objects;
-import ember.testbed.timeline.Event.MeetingEvent;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Controls the server, and looks into its store whenever it issues a receipt. */
@@ -36,7 +26,9 @@ public final class ServerController extends NodeController {
 
   ServerController(RunContext context) throws IOException {
     super(SERVER, context);
-    directory = Objects.requireNonNullElse(context.externalServerDirectory(), context.directory().getServerDirectory());
+    directory =
+        Objects.requireNonNullElse(
+            context.externalServerDirectory(), context.directory().getServerDirectory());
     auditor = new ReceiptAuditor(context, directory);
   }
 
@@ -69,11 +61,14 @@ public final class ServerController extends NodeController {
     recordBatches(eventIndex, visit.endMicros(), auditor.listNewBatches());
   }
 
-  private void recordBatches(int eventIndex, long timeMicros, List<ObservedBatch> batches) throws IOException {
+  private void recordBatches(int eventIndex, long timeMicros, List<ObservedBatch> batches)
+      throws IOException {
     for (ObservedBatch batch : batches) {
       if (recordedBatches.add(batch)) {
         ReceiptRecord receipt = auditor.auditBatch(batch, timeMicros);
-        context.history().appendRecord(createRecord(eventIndex, timeMicros).addReceipts(receipt).build());
+        context
+            .history()
+            .appendRecord(createRecord(eventIndex, timeMicros).addReceipts(receipt).build());
       }
     }
   }

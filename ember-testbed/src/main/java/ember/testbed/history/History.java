@@ -94,8 +94,10 @@ public final class History {
     try {
       VerifiedBatch batch = verifier.verifyBatch(Batches.toStatement(receipt.getBatch()));
       // A courier's record of a batch says nothing of the store, and must not hide the server's.
-batchesByDigest.merge( Batches.computeDigest(batch.getStatement()), new IssuedBatch(batch, receipt),
- (known, added) -> receipt.getMissingReportIdsCount() > 0 ? added : known);
+      batchesByDigest.merge(
+          Batches.computeDigest(batch.getStatement()),
+          new IssuedBatch(batch, receipt),
+          (known, added) -> receipt.getMissingReportIdsCount() > 0 ? added : known);
       for (ReportId id : batch.getReportIds()) {
         receiptMicrosById.merge(id, receipt.getTimeMicros(), Math::min);
       }

@@ -43,8 +43,11 @@ final class HonestNode implements RadioNode {
     clock.advanceTo(command.getTimeMillis());
     clock.setOffsetMillis(command.getClockOffsetMillis());
     if (command.hasUpload()) {
- return PhoneReply.newBuilder().setUpload(new DirectUpload(phone, clock, command.getUpload()).runUpload()).build(); }
- return command.hasCapture()
+      return PhoneReply.newBuilder()
+          .setUpload(new DirectUpload(phone, clock, command.getUpload()).runUpload())
+          .build();
+    }
+    return command.hasCapture()
         ? captureFile(command.getCapture())
         : PhoneReply.getDefaultInstance();
   }

@@ -24,6 +24,7 @@ final class RadioWindow {
   private final boolean isInitiator;
 
   private int lastConnectionId;
+  private int creditBytes;
   private StepReply.Builder reply = StepReply.newBuilder();
 
   RadioWindow(RadioNode node, LinkRole role) {
@@ -33,17 +34,34 @@ final class RadioWindow {
 
   StepReply runStep(Step step) {
     reply = StepReply.newBuilder();
-    step.getPacketsList().forEach(this::receivePacket);
+    creditBytes = step.getCreditBytes();
+    receivePackets(step.getPacketsList());
     if (step.getIsLast()) {
       sessionsById.values().forEach(session -> runOnStorage(session::close));
       runOnStorage(peer::finishWindow);
     } else {
       peer.checkTimer();
-      reply.setHasMore(pollFrames(step.getCreditBytes()));
+      reply.setHasMore(pollFrames());
       reply.setNeedsTimer(peer.hasTimer() && !sessionsById.isEmpty());
     }
     peer.finishStep();
     return reply.setObservation(observer.removeObservation()).build();
+  }
+
+  /**
+   * A real node answers one connection before the next one's packet arrives. Without the poll
+   * between them, two connections that offer the same report would both spend allowance on it.
+   */
+  private void receivePackets(List<Packet> packets) {
+    for (int index = 0; index < packets.size(); index++) {
+      Packet packet = packets.get(index);
+      if (index > 0
+          && creditBytes > 0
+          && packets.get(index - 1).getConnectionId() != packet.getConnectionId()) {
+        pollFrames();
+      }
+      receivePacket(packet);
+    }
   }
 
   private void receivePacket(Packet packet) {
@@ -72,14 +90,13 @@ final class RadioWindow {
   }
 
   /** Returns true if the credit ran out before the connections had nothing more to send. */
-  private boolean pollFrames(int creditBytes) {
-    int remainingBytes = creditBytes;
+  private boolean pollFrames() {
     boolean hasProgressed = true;
     while (hasProgressed) {
       openConnections();
       hasProgressed = false;
       for (Map.Entry<Integer, LinkSession> entry : List.copyOf(sessionsById.entrySet())) {
-        if (remainingBytes <= 0) {
+        if (creditBytes <= 0) {
           return true;
         }
         int id = entry.getKey();
@@ -97,7 +114,7 @@ final class RadioWindow {
               Packet.newBuilder()
                   .setConnectionId(id)
                   .setData(UnsafeByteOperations.unsafeWrap(frame)));
-          remainingBytes -= frame.length;
+          creditBytes -= frame.length;
           sessionsById.remove(id);
           sessionsById.put(id, session);
           hasProgressed = true;

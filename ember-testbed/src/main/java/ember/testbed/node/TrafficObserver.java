@@ -43,10 +43,14 @@ final class TrafficObserver {
     addRefusals("storage-failure", 1);
   }
 
-  private void recordPayload(Message message) { if (message instanceof Message.Chunks || message instanceof Message.Manifest) {
- observation.setReceivedPayloadBytes( observation.getReceivedPayloadBytes() + MessageCodec.computeWireBytes(message)); } }
+  private void recordPayload(Message message) {
+    if (message instanceof Message.Chunks || message instanceof Message.Manifest) {
+      observation.setReceivedPayloadBytes(
+          observation.getReceivedPayloadBytes() + MessageCodec.computeWireBytes(message));
+    }
+  }
 
- private void addRefusals(String reason, int count) {
+  private void addRefusals(String reason, int count) {
     observation.putRefusalCounts(reason, observation.getRefusalCountsOrDefault(reason, 0) + count);
   }
 
@@ -71,14 +75,21 @@ final class TrafficObserver {
     public void receiveMessage(Message message) throws ProtocolViolationException {
       if (message instanceof Message.Batch batch) {
         observation.addReceivedBatchDigests(Batches.computeDigest(batch.statement()));
-      if (observesServer) { recordIssuedBatch(batch.statement()); } } recordPayload(message);
+        if (observesServer) {
+          recordIssuedBatch(batch.statement());
+        }
+      }
+      recordPayload(message);
       endpoint.receiveMessage(message);
     }
 
     @Override
     public @Nullable Message pollMessage(int maxChunkCount) {
       Message message = endpoint.pollMessage(maxChunkCount);
- if (observesServer && message != null) { recordPayload(message); } return message;
+      if (observesServer && message != null) {
+        recordPayload(message);
+      }
+      return message;
     }
 
     @Override

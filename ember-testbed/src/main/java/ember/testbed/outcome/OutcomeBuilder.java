@@ -41,7 +41,7 @@ public final class OutcomeBuilder {
   private final Map<Integer, DiskListing> listingsByPhone = new HashMap<>();
   private final Map<String, Long> refusalsByReason = new TreeMap<>();
   private final Map<String, Long> connectionCountsByEnd = new TreeMap<>();
-private final Set<ReportId> relayedIds = new HashSet<>();
+  private final Set<ReportId> relayedIds = new HashSet<>();
   private BufferComposition courierCargo = BufferComposition.EMPTY;
   private BufferComposition relayBuffers = BufferComposition.EMPTY;
 
@@ -71,7 +71,9 @@ private final Set<ReportId> relayedIds = new HashSet<>();
     Map<String, UsageTotals.Summary> processes = new TreeMap<>();
     usagesByKind.forEach((kind, usage) -> processes.put(kind, usage.summarizeUsage()));
     keys.put("processes", processes);
-if (!connectionCountsByEnd.isEmpty()) { keys.put("server_connections", connectionCountsByEnd); }
+    if (!connectionCountsByEnd.isEmpty()) {
+      keys.put("server_connections", connectionCountsByEnd);
+    }
     keys.put("hostile_radio_bytes", Math.round(traffic.getHostileBytes() / byteScale));
     return new RunOutcome(
         "testbed",
@@ -98,8 +100,11 @@ if (!connectionCountsByEnd.isEmpty()) { keys.put("server_connections", connectio
     if (event instanceof MeetingEvent meeting && record.hasLink()) {
       traffic.addLink(node, record.getLink(), meeting.isBetweenHonestNodes());
       record.getLink().getObservation().getRefusalCountsMap().forEach(this::addRefusals);
-      record.getLink().getConnectionCountsMap().forEach((reason, count) -> connectionCountsByEnd.merge(reason, count, Long::sum));
-if (meeting.responder() == SERVER) {
+      record
+          .getLink()
+          .getConnectionCountsMap()
+          .forEach((reason, count) -> connectionCountsByEnd.merge(reason, count, Long::sum));
+      if (meeting.responder() == SERVER) {
         for (ReportFile file : listing.getFiles().values()) {
           courierCargo = courierCargo.addBytes(classifyFile(file, meeting.timeMicros()));
         }

@@ -40,7 +40,8 @@ record EventDriver(
       nodes.getNode(finish.node()).finishScenario(eventIndex, finish);
     } else if (event instanceof MeetingEvent meeting) {
       if (meeting.responder() == SERVER && context.hasExternalServers()) {
- runExternalVisit(eventIndex, meeting); } else if (nodes.isLocal(meeting.initiator())) {
+        runExternalVisit(eventIndex, meeting);
+      } else if (nodes.isLocal(meeting.initiator())) {
         shapeMeeting(eventIndex, meeting);
       } else {
         relayMeeting(eventIndex, meeting);
@@ -49,8 +50,8 @@ record EventDriver(
   }
 
   /**
-   * The first shard carries none of the bytes. It only keeps the visits in scenario order, and looks
-   * into the store after each. A visit that a crash interrupted is repeated out of order.
+   * The first shard carries none of the bytes. It only keeps the visits in scenario order, and
+   * looks into the store after each. A visit that a crash interrupted is repeated out of order.
    */
   private void runExternalVisit(int eventIndex, MeetingEvent visit) throws IOException {
     if (!nodes.isLocal(SERVER)) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import ember.core.enrollment.InvitationCode;
 import ember.core.network.NetworkKeys;
 import ember.disk.LocalDisk;
+import ember.phone.storage.PhoneDirectory;
 import ember.server.ServerDirectory;
 import ember.server.StoreMigration;
 import ember.server.enrollment.Grant;
@@ -26,7 +27,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import ember.phone.storage.PhoneDirectory;
 import java.util.Map;
 
 /** What happens before the blackout: the network is created and every phone enrolls. */
@@ -60,21 +60,24 @@ record Provisioning(
     if (options.store != null) {
       StoreMigration.moveToBucket(directory.getServerDirectory(), options.store, Progress.NONE);
     }
-    return directory.getServerDirectory(); }
+    return directory.getServerDirectory();
+  }
 
-private Invitations createInvitations() throws IOException {
-Path external = options.externalServerDirectory;
-List<Grant> grants =
+  private Invitations createInvitations() throws IOException {
+    Path external = options.externalServerDirectory;
+    List<Grant> grants =
         scenario.phones().stream()
             .map(phone -> new Grant("", phone.quotaBytes(), phone.role() == Role.COURIER))
             .toList();
     Invitations.Builder invitations =
-        Invitations.newBuilder()
-            
-            .setStartEpochMillis(System.currentTimeMillis());
-    try (ServerDirectory server = ServerDirectory.open(external != null ? external : createNetwork())) {
- if (external != null) { ExternalServers.checkNetwork(scenario, server); }
- invitations.setEncodedProfile(server.getProfile().encode());
+        Invitations.newBuilder().setStartEpochMillis(System.currentTimeMillis());
+
+    try (ServerDirectory server =
+        ServerDirectory.open(external != null ? external : createNetwork())) {
+      if (external != null) {
+        ExternalServers.checkNetwork(scenario, server);
+      }
+      invitations.setEncodedProfile(server.getProfile().encode());
       List<InvitationCode> codes =
           server.openMembership().getInvitations().createInvitations(grants);
       for (int index = 0; index < codes.size(); index++) {
@@ -88,8 +91,10 @@ List<Grant> grants =
   void enrollPhones(LocalNodes nodes, Invitations invitations) throws IOException {
     boolean isFirst = options.shard.isFirst();
     listener.startPhase("Enrolling", nodes.listPhoneIndexes().size());
-    List<String> addresses = isFirst ? startEnrollment(nodes, invitations) : invitations.getEnrollmentAddressesList();
-coordinator.publishInvitations(invitations.toBuilder().addAllEnrollmentAddresses(addresses).build());
+    List<String> addresses =
+        isFirst ? startEnrollment(nodes, invitations) : invitations.getEnrollmentAddressesList();
+    coordinator.publishInvitations(
+        invitations.toBuilder().addAllEnrollmentAddresses(addresses).build());
     int threadCount = Math.min(options.jobCount, Runtime.getRuntime().availableProcessors());
     new ParallelIo(DaemonThreads.createPool("testbed-enrollment", threadCount))
         .forEachItem(
@@ -112,11 +117,14 @@ coordinator.publishInvitations(invitations.toBuilder().addAllEnrollmentAddresses
     new LocalDisk().writeAtomically(getMarkerFile(), invitations.toByteArray());
   }
 
-  private List<String> startEnrollment(LocalNodes nodes, Invitations invitations) throws IOException {
- return options.externalServerDirectory != null ? PhoneDirectory.parseProfile(invitations.getEncodedProfile()).getServerAddresses()
-  : List.of(nodes.getServer().startEnrollment(options.shard.getEnrollmentAddress())); }
+  private List<String> startEnrollment(LocalNodes nodes, Invitations invitations)
+      throws IOException {
+    return options.externalServerDirectory != null
+        ? PhoneDirectory.parseProfile(invitations.getEncodedProfile()).getServerAddresses()
+        : List.of(nodes.getServer().startEnrollment(options.shard.getEnrollmentAddress()));
+  }
 
-private Path getMarkerFile() {
+  private Path getMarkerFile() {
     return directory.getWork().resolve("enrolled-" + Long.toHexString(runDigest));
   }
 }

@@ -125,7 +125,9 @@ final class ResourceCheck {
             Math.min(bufferBytes, Math.min(intakeBytes[index], capturedBytes + junkBytes));
       }
     }
-    if (options.shard.isFirst() && options.store == null && options.externalServerDirectory == null) {
+    if (options.shard.isFirst()
+        && options.store == null
+        && options.externalServerDirectory == null) {
       totalBytes += capturedBytes + junkBytes;
     }
     return totalBytes + (options.keepsOriginals ? capturedBytes / options.shard.hosts().size() : 0);

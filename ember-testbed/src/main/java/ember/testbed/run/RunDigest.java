@@ -24,7 +24,8 @@ final class RunDigest {
             scenario.seed(),
             scenario.roundTripMicros(),
             options.policy,
-            options.hasPreviews, options.externalServerDirectory != null,
+            options.hasPreviews,
+            options.externalServerDirectory != null,
             options.shard.hosts().size());
     Stream.of(settings, scenario.phones(), scenario.captures(), timeline)
         .flatMap(List::stream)

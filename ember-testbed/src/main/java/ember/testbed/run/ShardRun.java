@@ -79,7 +79,14 @@ final class ShardRun {
     try (HistoryFile history = HistoryFile.open(historyFile, plan.isSplit())) {
       RunContext context =
           new RunContext(
-              scenario, profile, invitations.getStartEpochMillis(), directory, launcher, history, options.createStoreRetry(listener), options.externalServerDirectory);
+              scenario,
+              profile,
+              invitations.getStartEpochMillis(),
+              directory,
+              launcher,
+              history,
+              options.createStoreRetry(listener),
+              options.externalServerDirectory);
       PhoneSettings settings =
           PhoneSettings.newBuilder()
               .setPolicy(options.policy)

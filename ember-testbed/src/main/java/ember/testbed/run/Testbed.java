@@ -8,6 +8,7 @@ import ember.simulator.result.RunOutcome;
 import ember.simulator.result.RunSummary;
 import ember.simulator.scenario.Scenario;
 import ember.testbed.checker.HistoryChecker;
+import ember.testbed.checker.InspectedReport;
 import ember.testbed.checker.StoreInspector;
 import ember.testbed.control.RunDirectory;
 import ember.testbed.history.History;
@@ -20,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import ember.testbed.checker.InspectedReport;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
@@ -40,8 +40,10 @@ public final class Testbed {
     options.checkRanges();
     Scenario scaled = scenario.scaleBytes(options.byteScale);
     List<Event> timeline = TimelineBuilder.buildTimeline(scaled);
-    if (options.externalServerDirectory != null) { ExternalServers.checkTimeline(scaled, timeline); }
-RunDirectory directory = new RunDirectory(outputDirectory);
+    if (options.externalServerDirectory != null) {
+      ExternalServers.checkTimeline(scaled, timeline);
+    }
+    RunDirectory directory = new RunDirectory(outputDirectory);
     if (!options.resumes) {
       if (options.checksResources) {
         ResourceCheck.checkResources(
@@ -60,14 +62,17 @@ RunDirectory directory = new RunDirectory(outputDirectory);
     }
     Optional<Result> result = Optional.empty();
     Path serverDirectory = recording.serverDirectory();
-if (serverDirectory != null) {
+    if (serverDirectory != null) {
       History history =
           History.readHistory(
               recording.historyFiles(),
               new ProfileReceiptVerifier(recording.profile(), BouncyCastleSignatures.INSTANCE));
       listener.startPhase("Checking", 1);
-      List<InspectedReport> store = options.createStoreRetry(listener).readStore(() -> StoreInspector.inspectStore(serverDirectory));
-ViolationLog violations = HistoryChecker.checkPromises(scaled, timeline, history, store);
+      List<InspectedReport> store =
+          options
+              .createStoreRetry(listener)
+              .readStore(() -> StoreInspector.inspectStore(serverDirectory));
+      ViolationLog violations = HistoryChecker.checkPromises(scaled, timeline, history, store);
       Map<String, ?> extraKeys =
           Map.of(
               "byte_scale",

@@ -3,10 +3,10 @@ package ember.testbed.run;
 import ember.server.store.S3Settings;
 import ember.simulator.baseline.Policies;
 import ember.testbed.control.Originals;
-import ember.testbed.shard.ShardPlan;
-import java.util.List;
-import java.nio.file.Path;
 import ember.testbed.control.StoreRetry;
+import ember.testbed.shard.ShardPlan;
+import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The options of one run. Set the fields before the run starts. */
@@ -54,10 +54,13 @@ public final class TestbedOptions {
   public String nodeClassPath = System.getProperty("java.class.path");
 
   StoreRetry createStoreRetry(RunListener listener) {
- return new StoreRetry(store != null || externalServerDirectory != null, listener::showNotice); }
+    return new StoreRetry(store != null || externalServerDirectory != null, listener::showNotice);
+  }
 
- void checkRanges() {
- if (store != null && externalServerDirectory != null) { throw new IllegalArgumentException("external servers have their own store; omit --store"); }
+  void checkRanges() {
+    if (store != null && externalServerDirectory != null) {
+      throw new IllegalArgumentException("external servers have their own store; omit --store");
+    }
     Policies.getFactory(policy);
     if (!(byteScale > 0) || Double.isInfinite(byteScale)) {
       throw new IllegalArgumentException("the byte scale must be above 0, not " + byteScale);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class MeetingRelay {
   private static final MeetingAnswer READY = MeetingAnswer.newBuilder().setIsReady(true).build();
 
-private final BitSet startedEvents;
+  private final BitSet startedEvents;
   private final Map<Integer, CompletableFuture<MessageStream>> shapersByEvent = new HashMap<>();
 
   /** {@code startedEvents} holds the indexes that an earlier runner recorded. */
@@ -71,7 +71,10 @@ private final BitSet startedEvents;
 
   /** Lets a window start whose bytes take another path, and blocks until its connection ends. */
   public static void waitForWindowEnd(MessageStream shaper) throws IOException {
-    try (shaper) { exchangeMessage(shaper, READY); } }
+    try (shaper) {
+      exchangeMessage(shaper, READY);
+    }
+  }
 
   private static @Nullable Step exchangeMessage(MessageStream shaper, MessageLite message) {
     try {

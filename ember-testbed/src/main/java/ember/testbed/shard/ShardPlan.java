@@ -1,9 +1,9 @@
 package ember.testbed.shard;
 
 import ember.link.HostPort;
+import ember.simulator.scenario.Role;
 import ember.simulator.scenario.Scenario;
 import java.util.List;
-import ember.simulator.scenario.Role;
 
 /**
  * Which shard runs which node. The first shard runs the server and writes the result.
@@ -40,8 +40,12 @@ public record ShardPlan(int index, List<HostPort> hosts) {
    * the most bytes and have adjacent indexes, are spread round-robin.
    */
   public int findShard(Scenario scenario, int node) {
-    if (node == Scenario.SERVER) { return 0; }
- return scenario.phones().get(node).role() == Role.COURIER ? node % hosts.size() : (int) ((long) node * hosts.size() / scenario.phones().size());
+    if (node == Scenario.SERVER) {
+      return 0;
+    }
+    return scenario.phones().get(node).role() == Role.COURIER
+        ? node % hosts.size()
+        : (int) ((long) node * hosts.size() / scenario.phones().size());
   }
 
   public boolean isLocal(Scenario scenario, int node) {
