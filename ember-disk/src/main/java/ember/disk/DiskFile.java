@@ -44,13 +44,8 @@ public interface DiskFile extends Closeable {
   default InputStream openStream(long start) throws IOException {
     long end = getSizeBytes();
     return new BufferedInputStream(
-        new InputStream() {
+        new BulkInputStream() {
           private long position = start;
-
-          @Override
-          public int read() throws IOException {
-            return position >= end ? -1 : Byte.toUnsignedInt(readBytes(position++, 1)[0]);
-          }
 
           @Override
           public int read(byte[] target, int offset, int length) throws IOException {

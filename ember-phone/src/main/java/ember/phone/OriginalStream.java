@@ -1,12 +1,13 @@
 package ember.phone;
 
+import ember.disk.BulkInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.util.function.BooleanSupplier;
 
 /** An original that ends after {@code maxBytes}, and fails once its capture is cancelled. */
-final class OriginalStream extends InputStream {
+final class OriginalStream extends BulkInputStream {
   private final InputStream source;
   private final BooleanSupplier isCancelled;
   private long remainingBytes;
@@ -15,12 +16,6 @@ final class OriginalStream extends InputStream {
     this.source = source;
     this.isCancelled = isCancelled;
     remainingBytes = maxBytes;
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] oneByte = new byte[1];
-    return read(oneByte, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(oneByte[0]);
   }
 
   @Override

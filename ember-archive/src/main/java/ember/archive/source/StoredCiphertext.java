@@ -5,6 +5,7 @@ import ember.core.chunk.MerkleTreeBuilder;
 import ember.core.chunk.NodeWriter;
 import ember.core.crypto.LabelledHasher;
 import ember.core.report.Manifest;
+import ember.disk.BulkInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,7 +15,7 @@ import java.io.UncheckedIOException;
  * Hashes a stored ciphertext as it is read. A storage failure is unchecked, so that it passes
  * through the decoders above and is never mistaken for a malformed report.
  */
-final class StoredCiphertext extends InputStream {
+final class StoredCiphertext extends BulkInputStream {
   private final InputStream input;
   private final Manifest manifest;
   private final MerkleTreeBuilder tree;
@@ -25,12 +26,6 @@ final class StoredCiphertext extends InputStream {
     this.input = input;
     this.manifest = manifest;
     this.tree = new MerkleTreeBuilder(hasher, NodeWriter.DISCARD);
-  }
-
-  @Override
-  public int read() {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 1 ? -1 : Byte.toUnsignedInt(one[0]);
   }
 
   /** Fills the range unless the stream ends, so that short reads cannot change a verdict. */

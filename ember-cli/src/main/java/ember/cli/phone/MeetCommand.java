@@ -9,7 +9,6 @@ import ember.phone.MeetingSide;
 import ember.phone.Phone;
 import java.io.IOException;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -19,17 +18,9 @@ import picocli.CommandLine.Parameters;
       "Exits with 1 if the meeting was cut short; its progress is kept."
     },
     footer = {"%nExample:", "  ember phone meet --data phone 127.0.0.1:7401"})
-final class MeetCommand extends OpenPhoneCommand {
+final class MeetCommand extends TransferCommand {
   @Parameters(paramLabel = "HOST:PORT", description = "The address that the peer listens on.")
   private String peer;
-
-  @Option(names = "--json", description = "Prints the result as JSON.")
-  private boolean isJson;
-
-  @Override
-  Lifetime getLifetime() {
-    return Lifetime.TRANSFER;
-  }
 
   @Override
   int runOnPhone(Phone phone) throws IOException {
@@ -38,7 +29,7 @@ final class MeetCommand extends OpenPhoneCommand {
       Connection connection = registerResource(Tcp.connectToPhone(HostPort.parse(peer)));
       result = phone.meet(progress.trackConnection(connection), MeetingSide.INITIATOR);
     }
-    getOut().println(isJson ? MeetingText.formatJson(result) : MeetingText.formatResult(result));
+    printResult(result);
     return result.outcome().reason() == EndReason.FINISHED ? 0 : 1;
   }
 }

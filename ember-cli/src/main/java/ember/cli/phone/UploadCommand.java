@@ -23,20 +23,12 @@ import picocli.CommandLine.Option;
       "If the link is lost it resumes at the next address, for as long as it makes progress."
     },
     footer = {"%nExample:", "  ember phone upload --data phone --server 127.0.0.1:7400"})
-final class UploadCommand extends OpenPhoneCommand {
+final class UploadCommand extends TransferCommand {
   @Option(
       names = "--server",
       paramLabel = "HOST:PORT",
       description = "A server's address; repeat it for several (default: the network profile's).")
   private List<String> servers = new ArrayList<>();
-
-  @Option(names = "--json", description = "Prints one JSON object for each connection.")
-  private boolean isJson;
-
-  @Override
-  Lifetime getLifetime() {
-    return Lifetime.TRANSFER;
-  }
 
   @Override
   int runOnPhone(Phone phone) throws IOException {
@@ -67,7 +59,7 @@ final class UploadCommand extends OpenPhoneCommand {
       getErr().println("ember: " + e.getMessage());
       return null;
     }
-    getOut().println(isJson ? MeetingText.formatJson(result) : MeetingText.formatResult(result));
+    printResult(result);
     return result;
   }
 

@@ -1,11 +1,12 @@
 package ember.server.store;
 
+import ember.disk.BulkInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 
 /** Fails if a download ends early, which {@code HttpURLConnection} reports as a normal end. */
-final class CompleteInputStream extends InputStream {
+final class CompleteInputStream extends BulkInputStream {
   private final InputStream body;
   private final String objectName;
   private long remainingBytes;
@@ -14,12 +15,6 @@ final class CompleteInputStream extends InputStream {
     this.body = body;
     this.remainingBytes = sizeBytes;
     this.objectName = objectName;
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] oneByte = new byte[1];
-    return read(oneByte, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(oneByte[0]);
   }
 
   @Override
