@@ -104,6 +104,7 @@ public final class Server implements Closeable {
     server.couriers.updateCache();
     server.follower.loadStore();
     server.threads.repeatTask(BATCH_TIMER_MILLIS, server.ingest::checkBatchTimer);
+    server.threads.repeatTask(BATCH_TIMER_MILLIS, server.ingest::checkFetchTimer);
     server.threads.repeatTask(UPDATE_TIMER_MILLIS, server::updateInBackground);
     return server;
   }

@@ -17,6 +17,9 @@ final class ServerThreads {
    */
   private static final int REPORT_THREAD_COUNT = 32;
 
+  /** Lets 20 couriers each have one fetch in progress and the next one requested. */
+  static final int FETCH_SLOT_COUNT = 48;
+
   private final ServerOptions options;
   private final Semaphore reportPermits = new Semaphore(REPORT_THREAD_COUNT, true);
   private final Executor reportPool = DaemonThreads.createPool("ember-report", REPORT_THREAD_COUNT);
@@ -32,7 +35,8 @@ final class ServerThreads {
         options.elapsedMillis(),
         System::currentTimeMillis,
         options.isSynchronous() ? Runnable::run : this::submitReportTask,
-        createSerialExecutor("ember-batch"));
+        createSerialExecutor("ember-batch"),
+        FETCH_SLOT_COUNT);
   }
 
   Executor createSerialExecutor(String threadName) {

@@ -26,6 +26,10 @@ public final class Ingest {
   private final BatchWriter batchWriter;
   private final ReportSaver saver;
 
+  // Separate, so that no number of other phones delays a courier's fetches.
+  private final FetchScheduler courierFetches;
+  private final FetchScheduler phoneFetches;
+
   /**
    * Starts with an empty index.
    *
@@ -50,6 +54,8 @@ public final class Ingest {
             new BatchSchedule(environment.elapsedMillis()));
     batchWriter = new BatchWriter(assemblies, store, signer, environment, streamId);
     saver = new ReportSaver(assemblies, store, batchWriter, environment.reportExecutor());
+    courierFetches = new FetchScheduler(environment.fetchSlotCount(), environment.elapsedMillis());
+    phoneFetches = new FetchScheduler(environment.fetchSlotCount(), environment.elapsedMillis());
   }
 
   /** Indexes a batch of an earlier run. The caller has checked that its reports are stored. */
@@ -91,8 +97,10 @@ public final class Ingest {
    */
   public Meeting openMeeting(ByteString linkKey, RequestLog requests, Runnable wakeUpAction) {
     MeetingStatistics statistics = new MeetingStatistics();
-    Visit visit = new Visit(linkKey, assemblies, saver, batchWriter, statistics, wakeUpAction);
     boolean isCourier = couriers.getCourierBufferBytes(linkKey) > 0;
+    FetchScheduler fetches = isCourier ? courierFetches : phoneFetches;
+    Visit visit =
+        new Visit(linkKey, assemblies, saver, batchWriter, fetches, statistics, wakeUpAction);
     OfferSource offers =
         isCourier ? new PartialOffers(assemblies.listPartials()) : OfferSource.NONE;
     return new Meeting(
@@ -102,6 +110,12 @@ public final class Ingest {
   /** Starts a batch that time has made due, or retries a failed one. Call it every 100 ms. */
   public void checkBatchTimer() {
     batchWriter.scheduleDueBatches();
+  }
+
+  /** Starts the fetches that wait behind slow links. Call it every 100 ms. */
+  public void checkFetchTimer() {
+    courierFetches.grantSlots();
+    phoneFetches.grantSlots();
   }
 
   /** Receipts every stored report before it returns. */

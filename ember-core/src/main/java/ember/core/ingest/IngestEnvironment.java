@@ -10,15 +10,18 @@ import java.util.function.LongSupplier;
  * @param unixMillis the time to display on receipts; no decision depends on it
  * @param reportExecutor stores complete reports; it may block to slow an upload down
  * @param batchExecutor writes batches, one at a time; it must not wait for {@code reportExecutor}
+ * @param fetchSlotCount the limit of each {@link FetchScheduler}
  */
 public record IngestEnvironment(
     LongSupplier elapsedMillis,
     LongSupplier unixMillis,
     Executor reportExecutor,
-    Executor batchExecutor) {
+    Executor batchExecutor,
+    int fetchSlotCount) {
   /** Does all work on the calling thread, so that a run is deterministic and needs no wake-ups. */
   public static IngestEnvironment createSynchronous(
       LongSupplier elapsedMillis, LongSupplier unixMillis) {
-    return new IngestEnvironment(elapsedMillis, unixMillis, Runnable::run, Runnable::run);
+    return new IngestEnvironment(
+        elapsedMillis, unixMillis, Runnable::run, Runnable::run, Integer.MAX_VALUE);
   }
 }

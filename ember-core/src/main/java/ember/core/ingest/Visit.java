@@ -1,6 +1,7 @@
 package ember.core.ingest;
 
 import com.google.protobuf.ByteString;
+import ember.core.chunk.ChunkLayout;
 import ember.core.meeting.IncomingTransfer;
 import ember.core.meeting.Intake;
 import ember.core.meeting.MeetingLimits;
@@ -34,10 +35,12 @@ final class Visit implements Intake {
   private final Assemblies assemblies;
   private final ReportSaver saver;
   private final BatchWriter batchWriter;
+  private final FetchScheduler fetchScheduler;
   private final MeetingStatistics statistics;
   private final Runnable wakeUpAction;
   private final Deque<IndexedOffer> offers = new ArrayDeque<>();
   private final Queue<BatchId> signedBatches = new ConcurrentLinkedQueue<>();
+  private FetchScheduler.@Nullable Slot latestSlot;
   private @Nullable BatchId lastDeliveredBatch;
   private volatile @Nullable UncheckedIOException failure;
 
@@ -46,12 +49,14 @@ final class Visit implements Intake {
       Assemblies assemblies,
       ReportSaver saver,
       BatchWriter batchWriter,
+      FetchScheduler fetchScheduler,
       MeetingStatistics statistics,
       Runnable wakeUpAction) {
     this.linkKey = linkKey;
     this.assemblies = assemblies;
     this.saver = saver;
     this.batchWriter = batchWriter;
+    this.fetchScheduler = fetchScheduler;
     this.statistics = statistics;
     this.wakeUpAction = wakeUpAction;
   }
@@ -63,13 +68,38 @@ final class Visit implements Intake {
 
   @Override
   public @Nullable IncomingTransfer startTransfer() {
+    if (offers.isEmpty()) {
+      return null;
+    }
+    FetchScheduler.Slot slot =
+        latestSlot == null || latestSlot.isExhausted()
+            ? fetchScheduler.requestSlot(wakeUpAction)
+            : latestSlot;
+    latestSlot = slot;
+    if (!slot.isGranted()) {
+      return null;
+    }
     for (IndexedOffer next = offers.poll(); next != null; next = offers.poll()) {
       RangeSet chunks = selectChunks(next.offer());
       if (!chunks.isEmpty()) {
-        return new VisitTransfer(this, assemblies, saver, next.index(), next.offer(), chunks);
+        slot.startFetch(ChunkLayout.countBytes(next.offer().sizeBytes(), chunks));
+        return new VisitTransfer(this, assemblies, saver, slot, next.index(), next.offer(), chunks);
       }
     }
+    releaseLatestSlot();
     return null;
+  }
+
+  @Override
+  public boolean isTransferDeferred() {
+    return latestSlot != null && latestSlot.isEmpty();
+  }
+
+  private void releaseLatestSlot() {
+    if (latestSlot != null) {
+      latestSlot.releaseIfUnused();
+      latestSlot = null;
+    }
   }
 
   private RangeSet selectChunks(Offer offer) {
@@ -123,6 +153,7 @@ final class Visit implements Intake {
 
   @Override
   public void close() {
+    releaseLatestSlot();
     assemblies.markIdle(this);
     batchWriter.scheduleDueBatches();
   }

@@ -20,6 +20,7 @@ final class VisitTransfer implements IncomingTransfer {
   private final Visit visit;
   private final Assemblies assemblies;
   private final ReportSaver saver;
+  private final FetchScheduler.Slot slot;
   private final int offerIndex;
   private final Offer offer;
   private final RangeSet chunks;
@@ -31,12 +32,14 @@ final class VisitTransfer implements IncomingTransfer {
       Visit visit,
       Assemblies assemblies,
       ReportSaver saver,
+      FetchScheduler.Slot slot,
       int offerIndex,
       Offer offer,
       RangeSet chunks) {
     this.visit = visit;
     this.assemblies = assemblies;
     this.saver = saver;
+    this.slot = slot;
     this.offerIndex = offerIndex;
     this.offer = offer;
     this.chunks = chunks;
@@ -91,6 +94,14 @@ final class VisitTransfer implements IncomingTransfer {
 
   @Override
   public boolean close() {
+    try {
+      return saveChunks();
+    } finally {
+      slot.endFetch();
+    }
+  }
+
+  private boolean saveChunks() {
     if (admission == null) {
       return false;
     }

@@ -38,9 +38,15 @@ public interface Intake {
 
   /**
    * Selects the next offer to fetch, at most once each, or returns null if there is none now. Once
-   * this returns null with no transfer open and no page to come, the node fetches nothing more.
+   * this returns null with no transfer open and no page to come, the node fetches nothing more,
+   * unless {@link #isTransferDeferred}.
    */
   @Nullable IncomingTransfer startTransfer();
+
+  /** Returns whether {@link #startTransfer} waits for capacity, so that each poll must retry it. */
+  default boolean isTransferDeferred() {
+    return false;
+  }
 
   /** Returns whether to ask for another page. It must be false while many offers are queued. */
   boolean needsMoreOffers();

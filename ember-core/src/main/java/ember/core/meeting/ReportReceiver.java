@@ -203,7 +203,7 @@ final class ReportReceiver {
     }
     // A full window keeps the link busy, and the link may die before more offers are of any use.
     Message request = outstandingBytes < intake.getWindowBytes() ? planRequest() : null;
-    isPlanStale = request != null;
+    isPlanStale = request != null || intake.isTransferDeferred();
     return request;
   }
 

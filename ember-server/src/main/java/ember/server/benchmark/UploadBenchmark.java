@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -132,23 +133,29 @@ public final class UploadBenchmark {
     for (int index = 0; index < reports.size(); index++) {
       phones.get(index % phoneCount).addReport(reports.get(index));
     }
+    DoubleAdder visitSeconds = new DoubleAdder();
     double seconds =
-        Stopwatch.measureSeconds(phones, phoneCount, phone -> uploadAll(phone, server));
+        Stopwatch.measureSeconds(
+            phones, phoneCount, phone -> visitSeconds.add(uploadAll(phone, server)));
     checkAndDeleteReports(reports);
     recordRate(benchmarkCase, round, "ingest", reports, seconds);
     Latencies latencies =
         new Latencies(phones.stream().flatMap(phone -> phone.getDeliveries().stream()).toList());
     recordMeasurement(
         benchmarkCase, round, "last byte to receipt, p99", latencies.getPercentileSeconds(99), "s");
+    recordMeasurement(benchmarkCase, round, "visit, mean", visitSeconds.sum() / phoneCount, "s");
     return seconds;
   }
 
-  private static void uploadAll(SyntheticPhone phone, HostPort server) throws IOException {
+  /** Returns the seconds that the visit took, which include its wait for a fetch slot. */
+  private static double uploadAll(SyntheticPhone phone, HostPort server) throws IOException {
+    long startNanos = System.nanoTime();
     MeetingOutcome outcome = phone.uploadReports(server, LinkTimeouts.DEFAULT);
     if (outcome.reason() != EndReason.FINISHED || phone.countHeldReports() > 0) {
       throw new IOException(
           "an upload left " + phone.countHeldReports() + " reports behind: " + outcome.detail());
     }
+    return (System.nanoTime() - startNanos) / 1e9;
   }
 
   private void checkAndDeleteReports(List<SyntheticReport> reports) throws IOException {
