@@ -15,7 +15,9 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
@@ -75,14 +77,20 @@ class EnrollmentsTest {
     }
   }
 
+  private static ObjectStore createStore() {
+    FakeDisk disk = new FakeDisk();
+    return new DirectoryStore(disk, Path.of("/store"), new Spool(disk, Path.of("/spool")));
+  }
+
   @Test
-  void twoServersNeverBothGrantOneInvitationInAnyInterleaving() throws IOException {
+  void twoServersGrantOneInvitationExactlyOnceInAnyInterleaving() throws IOException {
     ParallelIo servers = ParallelIo.createDefault();
     Set<List<Boolean>> outcomes = new HashSet<>();
-    for (int pattern = 0; pattern < 1 << 10; pattern++) {
-      FakeDisk disk = new FakeDisk();
-      ObjectStore store =
-          new DirectoryStore(disk, Path.of("/store"), new Spool(disk, Path.of("/spool")));
+    Random random = new Random(1);
+    // Every order of the first 10 operations, each with a random order of the later ones.
+    for (int prefix = 0; prefix < 1 << 10; prefix++) {
+      int pattern = random.nextInt() << 10 | prefix;
+      ObjectStore store = createStore();
       Interleaving order = new Interleaving(pattern);
 
       List<Boolean> outcome = servers.mapItems(List.of(0, 1), i -> claimInTurn(store, order, i));
@@ -94,8 +102,33 @@ class EnrollmentsTest {
             .isEqualTo(outcome.get(index));
       }
     }
-    assertThat(outcomes)
-        .containsExactlyInAnyOrder(
-            List.of(true, false), List.of(false, true), List.of(false, false));
+    assertThat(outcomes).containsExactlyInAnyOrder(List.of(true, false), List.of(false, true));
+  }
+
+  private static void putClaim(ObjectStore store, int serverIndex, String roundSuffix)
+      throws IOException {
+    String hash =
+        HexFormat.of().formatHex(createRequest(serverIndex).getRequestHash().toByteArray());
+    store.putObject("claims/01/" + INVITATION.id() + "." + hash + roundSuffix, new byte[0]);
+  }
+
+  @Test
+  void resolvesClaimsThatBlockedEachOtherInReleasedFormat() throws IOException {
+    ObjectStore store = createStore();
+    putClaim(store, 0, "");
+    putClaim(store, 1, "");
+
+    assertThat(new Enrollments(store).claimInvitation(INVITATION, createRequest(0))).isFalse();
+    assertThat(new Enrollments(store).claimInvitation(INVITATION, createRequest(1))).isTrue();
+  }
+
+  @Test
+  void yieldsToReleasedServerThatMayHaveEnrolled() throws IOException {
+    ObjectStore store = createStore();
+    putClaim(store, 0, "");
+    putClaim(store, 1, ".0");
+
+    assertThat(new Enrollments(store).claimInvitation(INVITATION, createRequest(1))).isFalse();
+    assertThat(new Enrollments(store).claimInvitation(INVITATION, createRequest(0))).isTrue();
   }
 }
