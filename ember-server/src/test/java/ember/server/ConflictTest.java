@@ -146,6 +146,22 @@ class ConflictTest {
   }
 
   @Test
+  void restartGivesNoSecondAllowance() throws IOException {
+    addJunk(courier, 4 * BUFFER_REPORT_COUNT);
+    for (int restart = 0; restart < 3; restart++) {
+      fixture.visit(courier);
+      fixture.restartAfterPowerLoss(restart);
+    }
+    // The real time between the runs refills a fraction, which admits one report into debt.
+    assertThat(courier.getDeliveries().size())
+        .isBetween(BUFFER_REPORT_COUNT, BUFFER_REPORT_COUNT + 1);
+
+    fixture.elapsedMillis += 2 * ConflictLimiter.REFILL_MILLIS;
+    fixture.visit(courier);
+    assertThat(courier.getDeliveries()).hasSizeGreaterThanOrEqualTo(2 * BUFFER_REPORT_COUNT);
+  }
+
+  @Test
   void manifestWithoutChunksClaimsNoToken() throws IOException {
     List<Token> tokens = REPORTS.issuePayment(JUNK_BYTES);
     try (VirtualLink link =

@@ -245,6 +245,10 @@ final class Assemblies {
     return visits;
   }
 
+  synchronized void addStoredCharges(List<ConflictCharge> charges, long ageMillis) {
+    charges.forEach(charge -> limiter.addStoredCharge(charge, ageMillis));
+  }
+
   /** Indexes a durable batch and gives it to the waiting visits. Returns the ended assemblies. */
   synchronized List<Assembly> addRecord(BatchRecord record, boolean appliesCharges) {
     List<Assembly> ended = new ArrayList<>();

@@ -3,6 +3,7 @@ package ember.core.ingest;
 import com.google.protobuf.ByteString;
 import ember.core.network.PriceFormula;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,12 +33,22 @@ public final class ConflictLimiter {
     double sizeBytes;
     double reportCount;
     long updatedMillis;
+
+    void addCharge(ConflictCharge charge) {
+      sizeBytes = Math.max(0, sizeBytes + (double) charge.sizeBytes());
+      reportCount += (double) charge.reportCount();
+    }
   }
+
+  private record PastCharge(ConflictCharge charge, long elapsedMillis) {}
 
   private final CourierRegistry couriers;
   private final LongSupplier elapsedMillis;
   private final Map<ByteString, Usage> usages = new HashMap<>();
   private final Map<ByteString, ConflictCharge> unpublishedCharges = new LinkedHashMap<>();
+
+  /** Batches are loaded in any order, and before the couriers' limits are known. */
+  private final Map<ByteString, List<PastCharge>> pastCharges = new HashMap<>();
 
   ConflictLimiter(CourierRegistry couriers, LongSupplier elapsedMillis) {
     this.couriers = couriers;
@@ -48,6 +59,7 @@ public final class ConflictLimiter {
   @Nullable ByteString findOpenAccount(ByteString linkKey) {
     ByteString account = couriers.getCourierBufferBytes(linkKey) > 0 ? linkKey : SHARED_ACCOUNT;
     Usage usage = updateUsage(account);
+    replayPastCharges(account, usage);
     boolean isOpen =
         usage.sizeBytes < getLimitBytes(account) && usage.reportCount < getReportLimit(account);
     return isOpen ? account : null;
@@ -67,9 +79,32 @@ public final class ConflictLimiter {
   }
 
   void applyCharge(ConflictCharge charge) {
-    Usage usage = updateUsage(charge.account());
-    usage.sizeBytes = Math.max(0, usage.sizeBytes + (double) charge.sizeBytes());
-    usage.reportCount += (double) charge.reportCount();
+    updateUsage(charge.account()).addCharge(charge);
+  }
+
+  /**
+   * Applies a charge that any server stored {@code ageMillis} ago, less what has refilled since.
+   */
+  void addStoredCharge(ConflictCharge charge, long ageMillis) {
+    pastCharges
+        .computeIfAbsent(charge.account(), unused -> new ArrayList<>())
+        .add(new PastCharge(charge, elapsedMillis.getAsLong() - Math.max(0, ageMillis)));
+  }
+
+  private void replayPastCharges(ByteString account, Usage usage) {
+    List<PastCharge> charges = pastCharges.remove(account);
+    if (charges != null) {
+      charges.sort(Comparator.comparingLong(PastCharge::elapsedMillis));
+      Usage pastUsage = new Usage();
+      pastUsage.updatedMillis = charges.get(0).elapsedMillis();
+      for (PastCharge past : charges) {
+        refillUsage(account, pastUsage, past.elapsedMillis());
+        pastUsage.addCharge(past.charge());
+      }
+      refillUsage(account, pastUsage, usage.updatedMillis);
+      usage.sizeBytes += pastUsage.sizeBytes;
+      usage.reportCount += pastUsage.reportCount;
+    }
   }
 
   /** Returns this server's charges since the previous call, summed by account. */
@@ -81,12 +116,15 @@ public final class ConflictLimiter {
 
   private Usage updateUsage(ByteString account) {
     Usage usage = usages.computeIfAbsent(account, unused -> new Usage());
-    long nowMillis = elapsedMillis.getAsLong();
+    refillUsage(account, usage, elapsedMillis.getAsLong());
+    return usage;
+  }
+
+  private void refillUsage(ByteString account, Usage usage, long nowMillis) {
     double periodCount = (double) Math.max(0, nowMillis - usage.updatedMillis) / REFILL_MILLIS;
     usage.sizeBytes = Math.max(0, usage.sizeBytes - periodCount * getLimitBytes(account));
     usage.reportCount = Math.max(0, usage.reportCount - periodCount * getReportLimit(account));
     usage.updatedMillis = nowMillis;
-    return usage;
   }
 
   private double getLimitBytes(ByteString account) {

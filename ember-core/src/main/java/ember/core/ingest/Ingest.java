@@ -11,6 +11,7 @@ import ember.core.receipt.ReceiptVerifier;
 import ember.core.report.ManifestVerifier;
 import ember.core.report.VerifiedManifest;
 import ember.core.request.RequestLog;
+import java.util.function.LongSupplier;
 
 /**
  * One run of one server. It takes every paid report, and issues a receipt only once the report and
@@ -25,6 +26,7 @@ public final class Ingest {
   private final Assemblies assemblies;
   private final BatchWriter batchWriter;
   private final ReportSaver saver;
+  private final LongSupplier unixMillis;
 
   // Separate, so that no number of other phones delays a courier's fetches.
   private final FetchScheduler courierFetches;
@@ -46,6 +48,7 @@ public final class Ingest {
     this.manifestVerifier = manifestVerifier;
     this.receiptVerifier = receiptVerifier;
     this.couriers = couriers;
+    unixMillis = environment.unixMillis();
     receipts = new ReceiptIndex(store);
     assemblies =
         new Assemblies(
@@ -58,8 +61,13 @@ public final class Ingest {
     phoneFetches = new FetchScheduler(environment.fetchSlotCount(), environment.elapsedMillis());
   }
 
-  /** Indexes a batch of an earlier run. The caller has checked that its reports are stored. */
+  /**
+   * Indexes a batch of an earlier run, and applies what remains of its conflict charges. The caller
+   * has checked that its reports are stored.
+   */
   public void loadRecord(BatchRecord record) {
+    assemblies.addStoredCharges(
+        record.charges(), unixMillis.getAsLong() - record.batch().getServerTimeMillis());
     batchWriter.publishRecord(record, false);
   }
 
