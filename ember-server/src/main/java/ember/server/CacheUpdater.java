@@ -1,6 +1,7 @@
 package ember.server;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -36,10 +37,14 @@ final class CacheUpdater {
     this.update = update;
   }
 
-  /** Waits a limited time for an update that begins after this call, and throws if it fails. */
-  void awaitUpdate() throws IOException {
+  /** Waits a limited time for updates that begin after this call, and throws if one fails. */
+  static void awaitUpdates(List<CacheUpdater> updaters) throws IOException {
     try {
-      requestUpdate().completeOnTimeout(false, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS).join();
+      CompletableFuture.allOf(
+              updaters.stream().map(CacheUpdater::requestUpdate).toArray(CompletableFuture[]::new))
+          .thenApply(unused -> true)
+          .completeOnTimeout(false, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
     } catch (CompletionException e) {
       throw new IOException("cannot read the store: " + e.getMessage(), e);
     }
@@ -51,7 +56,7 @@ final class CacheUpdater {
     if (queued == null) {
       executor.execute(() -> runUpdate(created));
     }
-    return (queued != null ? queued : created).copy();
+    return queued != null ? queued : created;
   }
 
   private void runUpdate(CompletableFuture<Boolean> result) {

@@ -27,10 +27,12 @@ import ember.server.request.StoredRequests;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +55,8 @@ public final class Server implements Closeable {
   private final Ingest ingest;
   private final LedgerFollower follower;
   private final @Nullable EnrollmentService enrollmentService;
-  private final CacheUpdater cacheUpdater;
+  private final List<CacheUpdater> cacheUpdaters;
+  private final Closeable storeMonitor;
   private final Executor visitRecorder;
   private final AtomicInteger openMeetingCount = new AtomicInteger();
 
@@ -64,7 +67,7 @@ public final class Server implements Closeable {
     threads = new ServerThreads(options);
     Membership membership = directory.openMembership();
     couriers = new Couriers(membership);
-    requests = new StoredRequests(directory.getStore(), profile);
+    requests = new StoredRequests(directory.getStore().allowStaleReads(), profile);
     long streamId = new SecureRandom().nextLong();
     SigningKey receiptKey = SigningKey.fromPrivateKey(directory.readKey(KeyFile.RECEIPT));
     IngestEnvironment environment = threads.createEnvironment();
@@ -87,22 +90,29 @@ public final class Server implements Closeable {
                     environment));
     ingest = storage.getIngest();
     follower = storage.getFollower();
-    cacheUpdater =
-        new CacheUpdater(threads.createSerialExecutor("ember-update"), this::updateCaches);
+    cacheUpdaters =
+        Stream.<CacheUpdater.Update>of(
+                couriers::updateCache,
+                follower::updateIndex,
+                requests::updateCache,
+                storage::recheckUnknownBatches)
+            .map(update -> new CacheUpdater(threads.createSerialExecutor("ember-update"), update))
+            .toList();
     visitRecorder = threads.createSerialExecutor("ember-visit");
     enrollmentService =
         directory.hasKey(KeyFile.ISSUING)
             ? new EnrollmentService(
                 profile, membership, new TokenIssuer(profile, directory.readKey(KeyFile.ISSUING)))
             : null;
+    storeMonitor = directory.getStore().startMonitor();
   }
 
   /** Indexes the store and starts a new receipt stream. The caller closes the directory last. */
   public static Server start(ServerDirectory directory, ServerOptions options) throws IOException {
     directory.getSpool().acquireSlot();
     Server server = new Server(directory, options);
-    server.couriers.updateCache();
     server.follower.loadStore();
+    CacheUpdater.awaitUpdates(server.cacheUpdaters);
     server.threads.repeatTask(BATCH_TIMER_MILLIS, server.ingest::checkBatchTimer);
     server.threads.repeatTask(BATCH_TIMER_MILLIS, server.ingest::checkFetchTimer);
     server.threads.repeatTask(UPDATE_TIMER_MILLIS, server::updateInBackground);
@@ -151,7 +161,7 @@ public final class Server implements Closeable {
    * @param wakeUpAction see {@link Ingest#openMeeting}
    */
   public Meeting openMeeting(ByteString phoneLinkKey, Runnable wakeUpAction) throws IOException {
-    cacheUpdater.awaitUpdate();
+    CacheUpdater.awaitUpdates(cacheUpdaters);
     if (couriers.queueVisit(phoneLinkKey)) {
       visitRecorder.execute(() -> recordVisit(phoneLinkKey));
     }
@@ -166,17 +176,11 @@ public final class Server implements Closeable {
     }
   }
 
-  private void updateCaches() throws IOException {
-    couriers.updateCache();
-    follower.updateIndex();
-    requests.updateCache();
-  }
-
-  /** An idle server sends the store no requests. */
+  /** An idle server does not update its caches. */
   private void updateInBackground() {
     try {
       if (openMeetingCount.get() > 0) {
-        cacheUpdater.awaitUpdate();
+        CacheUpdater.awaitUpdates(cacheUpdaters);
         follower.updateManyPartials();
       }
     } catch (IOException e) {
@@ -199,7 +203,8 @@ public final class Server implements Closeable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
+    storeMonitor.close();
     threads.stopTimers();
     CompletableFuture.runAsync(() -> {}, visitRecorder).join();
     flushReceipts();

@@ -2,7 +2,6 @@ package ember.archive.audit;
 
 import ember.archive.source.ArchiveSource;
 import ember.archive.source.DamageException;
-import ember.archive.source.ParallelTasks;
 import ember.archive.source.Receipts;
 import ember.core.crypto.BouncyCastleSignatures;
 import ember.core.crypto.VerificationException;
@@ -76,11 +75,11 @@ public final class StoreAuditor {
     checkNumbering(batchIds);
     for (int start = 0; start < batchIds.size(); start += BATCHES_PER_ROUND) {
       Queue<StoredReport> reports = new ConcurrentLinkedQueue<>();
-      ParallelTasks.processAll(
+      source.processAll(
           batchIds.subList(start, Math.min(batchIds.size(), start + BATCHES_PER_ROUND)),
           Progress.NONE,
           id -> reports.addAll(readReports(id)));
-      ParallelTasks.processAll(
+      source.processAll(
           List.copyOf(reports),
           (completed, total) -> progress.updateCounts(checkedIds.size(), storedIds.size()),
           this::checkReport);

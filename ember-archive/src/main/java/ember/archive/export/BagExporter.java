@@ -79,11 +79,11 @@ public final class BagExporter {
         throw new IOException("another export is writing to " + directory);
       }
       ReportExtractor extractor = new ReportExtractor(disk, source, unsealer, filter);
-      return new BagExporter(disk, source.getProfile(), bag, extractor).runExport(progress);
+      return new BagExporter(disk, source.getProfile(), bag, extractor).runExport(source, progress);
     }
   }
 
-  private ExportResult runExport(Progress progress) throws IOException {
+  private ExportResult runExport(ArchiveSource source, Progress progress) throws IOException {
     writeProfile();
     Path staging = bag.resolvePath(STAGING_DIRECTORY);
     disk.createDirectory(staging);
@@ -91,7 +91,7 @@ public final class BagExporter {
       disk.delete(staging.resolve(name));
     }
     loadEarlierExport();
-    ParallelTasks.processAll(extractor.listCandidates(), progress, this::exportReport);
+    source.processAll(extractor.listCandidates(), progress, this::exportReport);
     Map<ReportId, VerifiedBatch> receipts = Receipts.mapEarliestBatches(batches.values());
     List<BagReport> indexed =
         reports.values().stream().filter(report -> receipts.containsKey(report.id())).toList();

@@ -13,6 +13,7 @@ import ember.server.KeyFile;
 import ember.server.ServerDirectory;
 import ember.server.ledger.Ledger;
 import ember.server.store.DamagedObjectException;
+import ember.server.task.ParallelIo;
 import ember.server.task.Progress;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +23,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -71,11 +73,17 @@ public final class ArchiveSource {
     return new Unsealer(this, directory.readKey(KeyFile.DECRYPTION).toStringUtf8());
   }
 
+  /** Runs tasks that read the store, as {@link ParallelTasks#processAll} does. */
+  public <T> void processAll(List<T> items, Progress progress, ParallelIo.Action<T> task)
+      throws IOException {
+    ParallelTasks.processAll(items, directory.getStore().getMinConcurrentReads(), progress, task);
+  }
+
   /** Returns the valid batches, and describes each invalid one to the thread-safe consumer. */
   public Collection<VerifiedBatch> readAllBatches(Consumer<String> damageConsumer)
       throws IOException {
     Queue<VerifiedBatch> batches = new ConcurrentLinkedQueue<>();
-    ParallelTasks.processAll(
+    processAll(
         ledger.listBatchIds(),
         Progress.NONE,
         id -> {

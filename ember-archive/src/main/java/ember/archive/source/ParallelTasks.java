@@ -21,12 +21,19 @@ public final class ParallelTasks {
    */
   public static <T> void processAll(List<T> items, Progress progress, ParallelIo.Action<T> task)
       throws IOException {
+    processAll(items, 1, progress, task);
+  }
+
+  static <T> void processAll(
+      List<T> items, int minThreadCount, Progress progress, ParallelIo.Action<T> task)
+      throws IOException {
+    int threadCount = Math.min(Math.max(THREAD_COUNT, minThreadCount), items.size());
     AtomicInteger nextIndex = new AtomicInteger();
     AtomicInteger completedCount = new AtomicInteger();
     ThreadFactory threads = DaemonThreads.createFactory("ember-archive");
     new ParallelIo(worker -> threads.newThread(worker).start())
         .forEachItem(
-            Collections.nCopies(Math.min(THREAD_COUNT, items.size()), items),
+            Collections.nCopies(threadCount, items),
             queue -> {
               try {
                 int index;

@@ -10,8 +10,6 @@ import ember.server.cluster.ServerProcess;
 import ember.server.task.ParallelIo;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +17,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -38,29 +35,13 @@ class ClusterIT {
 
   @AutoClose private final EmberProcesses ember = new EmberProcesses();
   @TempDir private Path directory;
-  private final int firstPort = findFreePorts();
+  private final int firstPort = FreePorts.findRange(PORT_COUNT);
   private final List<String> originals = new ArrayList<>();
 
   /** Three Garage nodes, then two servers. */
   private final List<ProcessHandle> children = new ArrayList<>();
 
   private Process cluster;
-
-  /** Stays below the ephemeral range, from which outgoing connections take their ports. */
-  private static int findFreePorts() {
-    return IntStream.iterate(17_400, port -> port + PORT_COUNT)
-        .filter(first -> IntStream.range(first, first + PORT_COUNT).allMatch(ClusterIT::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
-    } catch (IOException inUse) {
-      return false;
-    }
-  }
 
   private Path getData() {
     return directory.resolve("server");

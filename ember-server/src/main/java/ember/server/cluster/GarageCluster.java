@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Three Garage nodes on loopback with one bucket. Starting it again reuses their data. */
 public final class GarageCluster implements Closeable {
@@ -40,6 +41,7 @@ public final class GarageCluster implements Closeable {
   private final int firstPort;
   private final Disk disk = new LocalDisk();
   private final Map<Integer, ChildProcess> nodes = new TreeMap<>();
+  private final List<String> peers = new ArrayList<>();
 
   /** {@code program} is the path of the {@code garage} executable, or a name on the PATH. */
   public GarageCluster(String program, Path directory, int firstPort) {
@@ -52,7 +54,6 @@ public final class GarageCluster implements Closeable {
   public S3Settings startCluster() throws IOException {
     disk.createDirectories(directory);
     readOrCreateSecret("rpc.secret", 32);
-    List<String> peers = new ArrayList<>();
     List<URI> endpoints = new ArrayList<>();
     for (int index = 0; index < REPLICA_COUNT; index++) {
       startNode(index);
@@ -60,6 +61,7 @@ public final class GarageCluster implements Closeable {
       endpoints.add(URI.create("http://127.0.0.1:" + (firstPort + index)));
     }
     for (int index = 0; index < REPLICA_COUNT; index++) {
+      writeConfiguration(index);
       runGarage(index, "node", "connect", peers.get((index + 1) % REPLICA_COUNT));
     }
     if (runGarage(0, "layout", "show").contains("layout version: 0")) {
@@ -87,8 +89,7 @@ public final class GarageCluster implements Closeable {
     return new S3Store(settings).listNames("");
   }
 
-  /** Starts one node, or starts it again after it has ended. */
-  public void startNode(int index) throws IOException {
+  private void writeConfiguration(int index) throws IOException {
     Path nodeDirectory = getNodeDirectory(index);
     disk.createDirectories(nodeDirectory);
     try (InputStream template = GarageCluster.class.getResourceAsStream("garage.toml")) {
@@ -98,9 +99,16 @@ public final class GarageCluster implements Closeable {
               new String(template.readAllBytes(), UTF_8),
               nodeDirectory,
               firstPort + REPLICA_COUNT + index,
-              firstPort + index);
+              firstPort + index,
+              peers.stream().map(peer -> '"' + peer + '"').collect(Collectors.joining(", ")));
       disk.writeAtomically(nodeDirectory.resolve("garage.toml"), configuration.getBytes(UTF_8));
     }
+  }
+
+  /** Starts one node, or starts it again after it has ended. */
+  public void startNode(int index) throws IOException {
+    writeConfiguration(index);
+    Path nodeDirectory = getNodeDirectory(index);
     ChildProcess node;
     try {
       node = new ChildProcess(createCommand(index, "server"), nodeDirectory.resolve("garage.log"));

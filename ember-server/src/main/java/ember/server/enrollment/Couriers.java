@@ -6,28 +6,49 @@ import com.google.protobuf.ByteString;
 import ember.core.ingest.CourierRegistry;
 import ember.server.store.DamagedObjectException;
 import ember.server.store.StoreProto;
+import ember.server.store.UnconfirmedReadException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A server's cache of the couriers in good standing. Thread-safe. */
 public final class Couriers implements CourierRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Couriers.class);
+
   private record Courier(String invitationId, long bufferBytes) {}
 
   private final Membership membership;
   private final Map<String, StoreProto.Enrollment> enrollments = new HashMap<>();
   private final Set<ByteString> unrecordedKeys = ConcurrentHashMap.newKeySet();
   private volatile Map<ByteString, Courier> byLinkKey = Map.of();
+  private boolean isUnconfirmed;
 
   public Couriers(Membership membership) {
     this.membership = membership;
   }
 
-  /** Reads the enrollments and revocations that any process has stored. */
+  /**
+   * Reads the enrollments and revocations that any process has stored. While a revocation could be
+   * missed, every courier uploads as an ordinary phone.
+   */
   public synchronized void updateCache() throws IOException {
+    try {
+      byLinkKey = readCouriers();
+      isUnconfirmed = false;
+    } catch (UnconfirmedReadException e) {
+      byLinkKey = Map.of();
+      if (!isUnconfirmed) {
+        LOGGER.error("couriers upload as ordinary phones because {}", e.getMessage());
+      }
+      isUnconfirmed = true;
+    }
+  }
+
+  private Map<ByteString, Courier> readCouriers() throws IOException {
     Set<String> courierIds = membership.getEnrollments().listCourierIds();
     Set<String> blockedIds = membership.listBlockedStates().keySet();
     Map<ByteString, Courier> couriers = new HashMap<>();
@@ -41,7 +62,7 @@ public final class Couriers implements CourierRegistry {
         couriers.put(enrollment.getLinkKey(), new Courier(id, bufferBytes));
       }
     }
-    byLinkKey = couriers;
+    return couriers;
   }
 
   /** A damaged record costs its courier the larger allowance, and must not stop every upload. */
@@ -49,7 +70,7 @@ public final class Couriers implements CourierRegistry {
     try {
       return membership.getEnrollments().readCourier(invitationId);
     } catch (DamagedObjectException e) {
-      LoggerFactory.getLogger(Couriers.class).error(e.getMessage());
+      LOGGER.error(e.getMessage());
       return StoreProto.Enrollment.getDefaultInstance();
     }
   }

@@ -97,6 +97,15 @@ public final class Ledger {
     return record;
   }
 
+  boolean lacksValidBatch(BatchId id) throws IOException {
+    try {
+      readRecord(id);
+      return false;
+    } catch (NoSuchFileException | DamagedObjectException e) {
+      return true;
+    }
+  }
+
   /** Returns the unverified manifests of a batch, in the order of its report IDs. */
   public List<PaidManifest> readManifests(BatchId id) throws IOException {
     return StoredMessages.readMessage(store, getManifestsKey(id), StoreProto.ManifestList.parser())

@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -151,17 +150,6 @@ public final class LedgerFollower {
     nextNumbers.put(streamId, number);
   }
 
-  /** Returns whether the store has the batch, and indexes it if another server just wrote it. */
-  boolean fetchBatch(BatchId batchId) throws IOException {
-    updateIndex();
-    try {
-      return ingest.getReceiptLog().readBatch(batchId) != null
-          || readUndamagedRecord(batchId).isPresent();
-    } catch (NoSuchFileException e) {
-      return false;
-    }
-  }
-
   private void updatePartials() throws IOException {
     synchronized (partialsLock) {
       Partials.Listing listing = partials.listPartials();
@@ -171,21 +159,33 @@ public final class LedgerFollower {
   }
 
   private void indexPartials(SortedMap<ReportId, RangeSet> chunks) throws IOException {
-    Map<ReportId, VerifiedManifest> manifests = new HashMap<>();
-    for (Map.Entry<ReportId, RangeSet> partial : chunks.entrySet()) {
-      ReportId reportId = partial.getKey();
-      if (ingest.getReceiptLog().findBatch(reportId) != null) {
-        partials.deletePartial(reportId);
-        continue;
-      }
-      VerifiedManifest manifest = partialManifests.get(reportId);
-      manifest = manifest != null ? manifest : partials.findManifest(reportId);
-      if (manifest != null) {
-        manifests.put(reportId, manifest);
-        RangeSet allChunks = ChunkLayout.getAllChunks(manifest.getSummary().sizeBytes());
-        ingest.addPartial(manifest, partial.getValue().intersect(allChunks));
-      }
-    }
+    List<ReportId> unknownIds = new ArrayList<>(chunks.keySet());
+    unknownIds.removeIf(partialManifests::containsKey);
+    Map<ReportId, VerifiedManifest> manifests = new ConcurrentHashMap<>(partialManifests);
+    manifests.keySet().retainAll(chunks.keySet());
+    parallelIo.forEachItem(
+        unknownIds,
+        reportId -> {
+          VerifiedManifest manifest =
+              isReceipted(reportId) ? null : partials.findManifest(reportId);
+          if (manifest != null) {
+            manifests.put(reportId, manifest);
+          }
+        });
     partialManifests = manifests;
+    chunks.forEach(
+        (reportId, storedChunks) -> {
+          VerifiedManifest manifest = manifests.get(reportId);
+          if (manifest != null) {
+            RangeSet allChunks = ChunkLayout.getAllChunks(manifest.getSummary().sizeBytes());
+            ingest.addPartial(manifest, storedChunks.intersect(allChunks));
+          }
+        });
+    parallelIo.forEachItem(
+        chunks.keySet().stream().filter(this::isReceipted).toList(), partials::deletePartial);
+  }
+
+  private boolean isReceipted(ReportId reportId) {
+    return ingest.getReceiptLog().findBatch(reportId) != null;
   }
 }

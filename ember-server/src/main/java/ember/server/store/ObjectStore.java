@@ -1,6 +1,7 @@
 package ember.server.store;
 
 import ember.disk.DiskFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -40,6 +41,24 @@ public interface ObjectStore {
 
   /** Deletes an object, if it exists. A power loss may undo the deletion. */
   void deleteObject(String key) throws IOException;
+
+  /**
+   * Returns a view whose listings and lookups may miss a write. It never throws {@link
+   * UnconfirmedReadException}, as this store does when it cannot rule that out.
+   */
+  default ObjectStore allowStaleReads() {
+    return this;
+  }
+
+  /** Returns how many reads must overlap to hide the store's latency. */
+  default int getMinConcurrentReads() {
+    return 1;
+  }
+
+  /** Starts the background work that lets every process confirm reads while a node is down. */
+  default Closeable startMonitor() {
+    return () -> {};
+  }
 
   /** Throws {@link NoSuchFileException} if there is no such object. */
   default byte[] readObject(String key) throws IOException {

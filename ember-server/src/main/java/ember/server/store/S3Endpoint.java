@@ -1,8 +1,18 @@
 package ember.server.store;
 
+import ember.server.task.DaemonThreads;
+import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -10,18 +20,18 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
 /** One URL of an S3 store, with a check that tells a hung node from a busy one. Thread-safe. */
 public final class S3Endpoint {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
-  private static final long PROBE_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long POLL_INTERVAL_MILLIS = 200;
 
   /** A blocked socket write has no timeout of its own. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(10);
@@ -29,8 +39,9 @@ public final class S3Endpoint {
   private final URI uri;
   private final String bucket;
   private final S3Client client;
-  private long probeExpiryNanos = System.nanoTime();
-  private boolean wasResponsive;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(DaemonThreads.createFactory("ember-s3"));
+  private final Liveness liveness = new Liveness(this::sendProbe, threads);
 
   /** Sets everything that the SDK would otherwise look up in files or at a metadata address. */
   public S3Endpoint(S3Settings settings, URI uri) {
@@ -64,22 +75,41 @@ public final class S3Endpoint {
     return client;
   }
 
-  /** Looks up one key, which needs a read quorum. Concurrent callers share the answer. */
-  synchronized boolean isResponsive() {
-    if (System.nanoTime() - probeExpiryNanos >= 0) {
+  /** Waits for as long as the node answers probes, since a large upload may be slow. */
+  <T> T sendRequest(Function<S3Client, T> request) throws IOException {
+    Future<T> response = threads.submit(() -> request.apply(client));
+    while (true) {
       try {
-        client.headObject(
-            head ->
-                head.bucket(bucket)
-                    .key(S3Store.BARRIER_KEY)
-                    .overrideConfiguration(overrides -> overrides.apiCallTimeout(PROBE_TIMEOUT)));
-        wasResponsive = true;
-      } catch (SdkException e) {
-        wasResponsive = e instanceof NoSuchKeyException;
+        return response.get(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        if (!liveness.startProbe().getNow(true) && response.cancel(true)) {
+          throw new IOException("failed at " + uri + ": it has stopped responding");
+        }
+      } catch (ExecutionException e) {
+        Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+        throw new IOException("failed at " + uri + ": " + cause.getMessage(), cause);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted during a request to " + uri);
       }
-      probeExpiryNanos = System.nanoTime() + PROBE_VALIDITY_NANOS;
     }
-    return wasResponsive;
+  }
+
+  Liveness getLiveness() {
+    return liveness;
+  }
+
+  /** Garage answers this without a quorum, so a hung peer does not make this node look hung. */
+  private boolean sendProbe() {
+    try {
+      client.getBucketLocation(
+          get ->
+              get.bucket(bucket)
+                  .overrideConfiguration(overrides -> overrides.apiCallTimeout(PROBE_TIMEOUT)));
+      return true;
+    } catch (SdkException e) {
+      return e instanceof SdkServiceException;
+    }
   }
 
   @Override

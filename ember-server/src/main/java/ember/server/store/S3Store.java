@@ -1,51 +1,70 @@
 package ember.server.store;
 
-import ember.server.task.DaemonThreads;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
-/** Keeps objects in an S3 bucket, which must offer read-after-write consistency. */
+/**
+ * Keeps objects in an S3 bucket, which must offer read-after-write consistency.
+ *
+ * <p>A Garage node with an empty or old database still counts in read quorums, so one endpoint can
+ * deny an acknowledged write. Each endpoint's answer includes its own node's data. A listing is
+ * therefore the union over all endpoints, and an object is absent only if all of them lack it.
+ * {@link ReadLeases} covers an endpoint that fails.
+ */
 public final class S3Store implements ObjectStore {
-  private static final Logger LOGGER = LoggerFactory.getLogger(S3Store.class);
-  private static final long PROBE_INTERVAL_MILLIS = 1_000;
   static final String BARRIER_KEY = "barrier.tmp";
 
   /** Garage commits metadata serially, and a batch's small writes queue behind all of these. */
   private static final int MAX_CONCURRENT_FILES = 12;
 
   private final Semaphore filePermits = new Semaphore(MAX_CONCURRENT_FILES, true);
-  private final S3Settings settings;
-  private final List<S3Endpoint> endpoints;
-  private final AtomicInteger preferredIndex = new AtomicInteger();
-  private final ExecutorService requestThreads =
-      Executors.newCachedThreadPool(DaemonThreads.createFactory("ember-s3"));
+  private final S3Replicas replicas;
+
+  /** Null if reads may be stale. */
+  private final @Nullable ReadLeases leases;
 
   public S3Store(S3Settings settings) {
-    this.settings = settings;
-    endpoints = settings.endpoints().stream().map(uri -> new S3Endpoint(settings, uri)).toList();
+    replicas = new S3Replicas(settings);
+    leases = new ReadLeases(allowStaleReads(), ReadLeases.DEFAULT_TIMEOUT);
+  }
+
+  S3Store(S3Replicas replicas, @Nullable ReadLeases leases) {
+    this.replicas = replicas;
+    this.leases = leases;
+  }
+
+  @Override
+  public ObjectStore allowStaleReads() {
+    return new S3Store(replicas, null);
+  }
+
+  /** Garage does not set TCP_NODELAY, so many reads wait 40 ms for a delayed acknowledgement. */
+  @Override
+  public int getMinConcurrentReads() {
+    return 48;
+  }
+
+  @Override
+  public Closeable startMonitor() {
+    return leases == null || replicas.getEndpoints().size() == 1
+        ? () -> {}
+        : new ReplicaMonitor(replicas, leases).start();
   }
 
   @Override
@@ -53,19 +72,24 @@ public final class S3Store implements ObjectStore {
     putBody(key, RequestBody.fromBytes(content));
   }
 
+  /** With a hung node, each write first waits for Garage's RPC timeout, so more must overlap. */
   @Override
   public void putFile(String key, Path spoolFile) throws IOException {
-    filePermits.acquireUninterruptibly();
+    boolean isHealthy =
+        replicas.getEndpoints().stream().allMatch(node -> node.getLiveness().isResponsive());
+    if (isHealthy) {
+      filePermits.acquireUninterruptibly();
+    }
     try {
       putBody(key, RequestBody.fromFile(spoolFile));
     } finally {
-      filePermits.release();
+      filePermits.release(isHealthy ? 1 : 0);
     }
   }
 
   private void putBody(String key, RequestBody body) throws IOException {
-    sendRequest(
-        key, client -> client.putObject(put -> put.bucket(settings.bucket()).key(key), body));
+    replicas.sendToAny(
+        key, client -> client.putObject(put -> put.bucket(replicas.getBucket()).key(key), body));
   }
 
   /**
@@ -79,84 +103,76 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public InputStream openObject(String key) throws IOException {
-    ResponseInputStream<GetObjectResponse> body =
-        sendRequest(key, client -> client.getObject(get -> get.bucket(settings.bucket()).key(key)));
-    return new CompleteInputStream(body, body.response().contentLength(), settings + "/" + key);
+    Optional<ResponseInputStream<GetObjectResponse>> body =
+        replicas.sendToAny(key, replicas.createGet(key));
+    if (body.isEmpty() && replicas.getEndpoints().size() > 1) {
+      body = openAtEveryEndpoint(key);
+    }
+    if (body.isEmpty()) {
+      throw new NoSuchFileException(replicas.formatKey(key));
+    }
+    return new CompleteInputStream(
+        body.get(), body.get().response().contentLength(), replicas.formatKey(key));
+  }
+
+  private Optional<ResponseInputStream<GetObjectResponse>> openAtEveryEndpoint(String key)
+      throws IOException {
+    while (true) {
+      S3Replicas.Responses<Optional<ResponseInputStream<GetObjectResponse>>> responses =
+          replicas.sendToAll(key, replicas.createGet(key));
+      List<ResponseInputStream<GetObjectResponse>> bodies =
+          responses.results().stream().flatMap(Optional::stream).toList();
+      bodies.stream().skip(1).forEach(ResponseInputStream::abort);
+      if (!bodies.isEmpty() || isConfirmed(key, responses)) {
+        return bodies.stream().findFirst();
+      }
+    }
   }
 
   @Override
   public List<String> listNames(String directory, String namePrefix) throws IOException {
     String prefix = directory.isEmpty() ? "" : directory + "/";
-    return sendRequest(prefix, client -> listPages(client, prefix, namePrefix));
+    Function<S3Client, List<String>> request = client -> listPages(client, prefix, namePrefix);
+    S3Replicas.Responses<List<String>> responses = replicas.sendToAll(prefix, request);
+    while (!isConfirmed(prefix, responses)) {
+      responses = replicas.sendToAll(prefix, request);
+    }
+    Set<String> names = new TreeSet<>();
+    responses.results().forEach(names::addAll);
+    names.removeIf(S3Store::isInternalKey);
+    return new ArrayList<>(names);
+  }
+
+  /** Returns whether the object belongs to this class, so that no listing or backup has it. */
+  static boolean isInternalKey(String key) {
+    return key.equals(BARRIER_KEY) || key.endsWith(ReadLeases.KEY_SUFFIX);
+  }
+
+  private boolean isConfirmed(String key, S3Replicas.Responses<?> responses) throws IOException {
+    return leases == null || leases.confirmOrBackOff(replicas.formatKey(key), responses.errors());
   }
 
   private List<String> listPages(S3Client client, String prefix, String namePrefix) {
     List<String> names = new ArrayList<>();
     for (ListObjectsV2Response page :
         client.listObjectsV2Paginator(
-            list -> list.bucket(settings.bucket()).prefix(prefix + namePrefix).delimiter("/"))) {
+            list -> list.bucket(replicas.getBucket()).prefix(prefix + namePrefix).delimiter("/"))) {
       page.contents().forEach(object -> names.add(object.key().substring(prefix.length())));
       page.commonPrefixes().stream()
           .map(directory -> directory.prefix().substring(prefix.length()).replace("/", ""))
           .forEach(names::add);
     }
-    names.remove(BARRIER_KEY);
     return names;
   }
 
   @Override
   public void deleteObject(String key) throws IOException {
-    sendRequest(
-        key, client -> client.deleteObject(delete -> delete.bucket(settings.bucket()).key(key)));
-  }
-
-  /**
-   * Tries each endpoint, starting with the last one that worked, and then that one again. Every
-   * request is idempotent.
-   */
-  private <T> T sendRequest(String key, Function<S3Client, T> request) throws IOException {
-    int firstIndex = preferredIndex.get();
-    for (int attempt = 0; ; attempt++) {
-      int index = (firstIndex + attempt) % endpoints.size();
-      S3Endpoint endpoint = endpoints.get(index);
-      try {
-        return awaitResponse(
-            endpoint, requestThreads.submit(() -> request.apply(endpoint.getClient())));
-      } catch (ExecutionException | TimeoutException e) {
-        Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-        if (cause instanceof NoSuchKeyException) {
-          throw new NoSuchFileException(settings + "/" + key);
-        }
-        if (attempt == endpoints.size()) {
-          throw new IOException(
-              settings + "/" + key + " failed at " + endpoint + ": " + cause.getMessage(), cause);
-        }
-        if (preferredIndex.compareAndSet(index, (index + 1) % endpoints.size())) {
-          LOGGER.warn("an S3 request to {} failed: {}", endpoint, cause.getMessage());
-        }
-      }
-    }
-  }
-
-  /** Waits for as long as the endpoint answers probes, since a large upload may be slow. */
-  private static <T> T awaitResponse(S3Endpoint endpoint, Future<T> response)
-      throws ExecutionException, TimeoutException, InterruptedIOException {
-    while (true) {
-      try {
-        return response.get(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException e) {
-        if (!endpoint.isResponsive() && response.cancel(true)) {
-          throw new TimeoutException("it has stopped responding");
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted during a request to " + endpoint);
-      }
-    }
+    replicas.sendToAny(
+        key, client -> client.deleteObject(delete -> delete.bucket(replicas.getBucket()).key(key)));
   }
 
   @Override
   public String toString() {
-    return settings.toString();
+    return replicas.toString();
   }
 }
