@@ -144,7 +144,8 @@ public final class TestStore implements AutoCloseable {
             manifests.stream().map(VerifiedManifest::getSummary).toList(),
             isConflict
                 ? List.of(new ConflictCharge(ByteString.EMPTY, 1, manifests.size()))
-                : List.of());
+                : List.of(),
+            0);
     directory
         .openLedger()
         .writeBatch(record, manifests.stream().map(VerifiedManifest::getPaidManifest).toList());

@@ -6,6 +6,7 @@ import static ember.server.ServerFixture.REPORTS;
 import static ember.server.ServerFixture.createPhone;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import ember.core.ingest.BatchRecord;
 import ember.core.ingest.ConflictLimiter;
 import ember.core.meeting.Message;
@@ -60,11 +61,41 @@ class ConflictTest {
     fixture.assertSavedExactly(List.of(firstSpend, secondSpend, unrelated));
     assertThat(findConflictingReports(fixture.readRecords()))
         .containsExactlyInAnyOrder(firstSpend.id(), secondSpend.id());
-    assertThat(phone.getBatches().stream().flatMap(batch -> batch.getConflictTags().stream()))
-        .containsExactlyInAnyOrderElementsOf(
-            TOKENS.stream()
-                .map(token -> TokenTags.computeTag(PROFILE.getHasher(), token.key().publicKey()))
-                .toList());
+    assertThat(listReceivedTags(phone)).containsExactlyInAnyOrderElementsOf(computeTags(TOKENS));
+  }
+
+  @Test
+  void tagsFirstSpendsOnceOneTokenWasSpentTwice() throws IOException {
+    addJunk(courier, 1);
+    fixture.visit(courier);
+    fixture.restartAfterPowerLoss(1);
+    List<Token> tokens = REPORTS.issuePayment(JUNK_BYTES);
+    courier.addReport(REPORTS.createReport(JUNK_BYTES, tokens));
+
+    fixture.visit(courier);
+
+    assertThat(listReceivedTags(courier)).containsAll(computeTags(tokens));
+    assertThat(fixture.readRecords())
+        .flatMap(BatchRecord::getDoubleSpendTags)
+        .containsExactlyInAnyOrderElementsOf(computeTags(TOKENS));
+
+    fixture.restartAfterPowerLoss(2);
+    courier.addReport(REPORTS.createReport(JUNK_BYTES, tokens));
+    fixture.visit(courier);
+
+    assertThat(fixture.readRecords())
+        .flatMap(BatchRecord::getDoubleSpendTags)
+        .containsAll(computeTags(tokens));
+  }
+
+  private static List<ByteString> listReceivedTags(SyntheticPhone phone) {
+    return phone.getBatches().stream().flatMap(batch -> batch.getConflictTags().stream()).toList();
+  }
+
+  private static List<ByteString> computeTags(List<Token> tokens) {
+    return tokens.stream()
+        .map(token -> TokenTags.computeTag(PROFILE.getHasher(), token.key().publicKey()))
+        .toList();
   }
 
   @Test

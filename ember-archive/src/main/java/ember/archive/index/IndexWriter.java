@@ -82,11 +82,12 @@ final class IndexWriter implements AutoCloseable {
   }
 
   /** Marks a batch as done, once all of its reports have been added. */
-  void addBatch(VerifiedBatch batch, long conflictCount) throws SQLException {
+  void addBatch(VerifiedBatch batch, long conflictCount, List<ByteString> doubleSpendTags)
+      throws SQLException {
     BatchId id = batch.getId();
     prepareStatement("INSERT INTO batches VALUES (?, ?)", id.streamId(), id.number())
         .executeUpdate();
-    for (ByteString tag : batch.getConflictTags()) {
+    for (ByteString tag : doubleSpendTags) {
       prepareStatement("INSERT OR IGNORE INTO conflicts VALUES (?)", TokenTags.getFingerprint(tag))
           .executeUpdate();
     }

@@ -1,5 +1,6 @@
 package ember.archive.index;
 
+import com.google.protobuf.ByteString;
 import ember.archive.source.ArchiveSource;
 import ember.archive.source.DamageException;
 import ember.archive.source.JunkException;
@@ -48,7 +49,8 @@ public final class Indexer {
   private final AtomicLong pendingCount = new AtomicLong();
   private volatile boolean isCancelled;
 
-  private record PendingBatch(VerifiedBatch batch, long sizeBytes, long conflictCount) {}
+  private record PendingBatch(
+      VerifiedBatch batch, long sizeBytes, long conflictCount, List<ByteString> doubleSpendTags) {}
 
   public Indexer(ArchiveSource source, Unsealer unsealer, IndexDatabase database) {
     this.source = source;
@@ -107,7 +109,8 @@ public final class Indexer {
                 new PendingBatch(
                     record.batch(),
                     record.reports().stream().mapToLong(ReportSummary::sizeBytes).sum(),
-                    record.charges().stream().mapToLong(ConflictCharge::reportCount).sum()));
+                    record.charges().stream().mapToLong(ConflictCharge::reportCount).sum(),
+                    record.getDoubleSpendTags()));
           } catch (DamageException e) {
             recordDamage(id, e);
           }
@@ -166,7 +169,7 @@ public final class Indexer {
     }
     for (PendingBatch pending : batches) {
       if (!damagedBatchIds.contains(pending.batch().getId())) {
-        writer.addBatch(pending.batch(), pending.conflictCount());
+        writer.addBatch(pending.batch(), pending.conflictCount(), pending.doubleSpendTags());
       }
     }
     writer.commitTransaction();

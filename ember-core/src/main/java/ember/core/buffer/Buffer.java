@@ -174,7 +174,7 @@ final class Buffer implements BufferView {
     return null;
   }
 
-  private boolean isConflicted(ReportSummary summary) {
+  boolean isConflicted(ReportSummary summary) {
     LongList tokens = summary.tokenFingerprints();
     for (int i = 0; i < tokens.size(); i++) {
       if (receiptStore.isTokenConflicted(tokens.getLong(i))) {

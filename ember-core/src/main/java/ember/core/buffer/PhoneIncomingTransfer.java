@@ -7,6 +7,7 @@ import ember.core.crypto.VerificationException;
 import ember.core.meeting.IncomingTransfer;
 import ember.core.meeting.Offer;
 import ember.core.meeting.RefusalReason;
+import ember.core.network.ReportKind;
 import ember.core.range.RangeSet;
 import ember.core.report.ReportSummary;
 import ember.core.report.VerifiedManifest;
@@ -78,6 +79,12 @@ final class PhoneIncomingTransfer implements IncomingTransfer {
     RefusalReason refusal = buffer.checkAdmission(summary);
     if (refusal != null) {
       return refusal;
+    }
+    if (summary.kind() != ReportKind.PREVIEW
+        && buffer.isConflicted(summary)
+        && !buffer.isRequested(summary.id())
+        && !parts.policy().tryAdmitConflicted()) {
+      return RefusalReason.CONFLICT_LIMIT;
     }
     int routingState = parts.policy().computeInitialState(getOffer());
     ReportState state = new ReportState(false, false, 0, routingState, buffer.getElapsedMillis());

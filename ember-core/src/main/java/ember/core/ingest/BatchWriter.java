@@ -1,7 +1,9 @@
 package ember.core.ingest;
 
+import com.google.protobuf.ByteString;
 import ember.core.receipt.BatchId;
 import ember.core.receipt.BatchSigner;
+import ember.core.receipt.ReceiptFormat;
 import ember.core.receipt.VerifiedBatch;
 import ember.core.report.ReportId;
 import ember.core.report.ReportSummary;
@@ -28,6 +30,7 @@ final class BatchWriter {
   private final IngestEnvironment environment;
   private final long streamId;
   private final AtomicBoolean isScheduled = new AtomicBoolean();
+  private final SpentTagQueue spentTags;
   private int nextNumber;
 
   /** A failed write may yet take effect, so its number is only ever retried with the same bytes. */
@@ -44,6 +47,7 @@ final class BatchWriter {
     this.signer = signer;
     this.environment = environment;
     this.streamId = streamId;
+    this.spentTags = new SpentTagQueue(environment.elapsedMillis());
   }
 
   /** Starts writing if a batch is due. A failure ends the visits that wait for a batch. */
@@ -78,12 +82,18 @@ final class BatchWriter {
   private @Nullable SignedDraft signNextDraft() {
     Assemblies.Draft draft = assemblies.pollDraft();
     if (draft == null) {
-      return null;
+      if (!spentTags.hasFullBatch()) {
+        return null;
+      }
+      draft = new Assemblies.Draft(List.of(), List.of(), List.of());
     }
     List<VerifiedManifest> manifests = new ArrayList<>();
     for (Assembly assembly : draft.reports()) {
       manifests.add(assembly.manifest);
+      spentTags.addReport(assembly);
     }
+    List<ByteString> tags = new ArrayList<>(draft.tags());
+    tags.addAll(spentTags.drainTags(ReceiptFormat.MAX_CONFLICT_TAGS - tags.size()));
     manifests.sort(Comparator.comparing(manifest -> manifest.getSummary().id()));
     List<ReportSummary> reports = new ArrayList<>();
     List<ReportId> reportIds = new ArrayList<>();
@@ -96,12 +106,17 @@ final class BatchWriter {
             new BatchId(streamId, nextNumber++),
             environment.unixMillis().getAsLong(),
             reportIds,
-            draft.tags());
-    return new SignedDraft(new BatchRecord(batch, reports, draft.charges()), manifests);
+            tags);
+    int spentTagCount = tags.size() - draft.tags().size();
+    return new SignedDraft(
+        new BatchRecord(batch, reports, draft.charges(), spentTagCount), manifests);
   }
 
   /** Serves a durable batch from now on, and deletes the partials that it makes redundant. */
   void publishRecord(BatchRecord record, boolean appliesCharges) {
+    if (!record.getDoubleSpendTags().isEmpty()) {
+      spentTags.enableTagging();
+    }
     List<Assembly> ended = assemblies.addRecord(record, appliesCharges);
     Set<Visit> visits = new LinkedHashSet<>();
     for (Assembly assembly : ended) {

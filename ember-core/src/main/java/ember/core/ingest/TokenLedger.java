@@ -59,7 +59,7 @@ final class TokenLedger {
     for (ReportSummary report : record.reports()) {
       savedTokens.addAll(report.tokenFingerprints());
     }
-    for (ByteString tag : record.batch().getConflictTags()) {
+    for (ByteString tag : record.getDoubleSpendTags()) {
       taggedTokens.add(TokenTags.getFingerprint(tag));
     }
   }

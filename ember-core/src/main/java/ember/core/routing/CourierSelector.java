@@ -19,6 +19,7 @@ final class CourierSelector implements Selector {
   private final BufferView buffer;
   private final LinkHistory links;
   private final ServerChunks serverChunks;
+  private final ConflictAdmission conflicts;
 
   CourierSelector(
       CourierSettings settings, BufferView buffer, LinkHistory links, ServerChunks serverChunks) {
@@ -26,6 +27,7 @@ final class CourierSelector implements Selector {
     this.buffer = buffer;
     this.links = links;
     this.serverChunks = serverChunks;
+    this.conflicts = new ConflictAdmission(buffer);
   }
 
   /** Returns whether link time, and not buffer space, limits what a trip carries. */
@@ -35,6 +37,7 @@ final class CourierSelector implements Selector {
 
   @Override
   public @Nullable Candidate selectCandidate(List<Candidate> candidates, MeetingView meeting) {
+    conflicts.observeBuffer();
     if (!settings.usesSlowLinks && !isLinkLimited() && links.isUnusuallySlow(meeting)) {
       return null;
     }
@@ -95,6 +98,11 @@ final class CourierSelector implements Selector {
   @Override
   public int getMinOfferCount() {
     return isLinkLimited() ? settings.minOfferCount : 0;
+  }
+
+  @Override
+  public boolean tryAdmitConflicted() {
+    return !settings.refusesConflicted || conflicts.tryAdmitReport();
   }
 
   /** Only the first transfer is cancelled: it alone was selected before the rate was known. */

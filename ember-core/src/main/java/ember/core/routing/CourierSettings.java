@@ -30,6 +30,9 @@ public final class CourierSettings {
   /** A courier takes the largest of this many leading offers during a meeting's safest part. */
   public int lookahead = 8;
 
+  /** Whether a courier whose buffer fills refuses reports with a tagged token. */
+  public boolean refusesConflicted = true;
+
   /** Whether the first transfer is cancelled on a link far slower than usual. */
   public boolean cancelsOnSlowLink = true;
 }

@@ -108,6 +108,11 @@ public final class EmberPolicy implements RoutingPolicy {
   }
 
   @Override
+  public boolean tryAdmitConflicted() {
+    return selector.tryAdmitConflicted();
+  }
+
+  @Override
   public boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting) {
     return selector.shouldCancelTransfer(remainingBytes, meeting);
   }

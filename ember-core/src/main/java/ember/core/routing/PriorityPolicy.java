@@ -138,6 +138,11 @@ public final class PriorityPolicy implements RoutingPolicy {
   }
 
   @Override
+  public boolean tryAdmitConflicted() {
+    return normal.tryAdmitConflicted();
+  }
+
+  @Override
   public boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting) {
     return normal.shouldCancelTransfer(remainingBytes, meeting);
   }

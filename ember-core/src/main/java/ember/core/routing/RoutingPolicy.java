@@ -69,6 +69,11 @@ public interface RoutingPolicy {
     return report.getRoutingState();
   }
 
+  /** Returns whether to take a full report whose manifest shows a token that the server tagged. */
+  default boolean tryAdmitConflicted() {
+    return true;
+  }
+
   /** Reports that verified ciphertext was stored. */
   default void recordIntake(HeldReport report, long sizeBytes) {}
 

@@ -14,6 +14,11 @@ interface Selector {
     return 0;
   }
 
+  /** See {@link RoutingPolicy#tryAdmitConflicted}. */
+  default boolean tryAdmitConflicted() {
+    return true;
+  }
+
   boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting);
 
   boolean shouldDiscardPartial(long idleMillis, boolean isUploaded);

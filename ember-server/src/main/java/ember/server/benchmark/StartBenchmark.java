@@ -85,6 +85,6 @@ public final class StartBenchmark {
     BatchId id = new BatchId(batchIndex % STREAM_COUNT, batchIndex / STREAM_COUNT);
     VerifiedBatch batch = signer.signBatch(id, 0, reports.keySet(), List.of());
     new Ledger(directory.getStore(), directory.getProfile(), ParallelIo.SEQUENTIAL)
-        .writeBatch(new BatchRecord(batch, List.copyOf(reports.values()), List.of()), List.of());
+        .writeBatch(new BatchRecord(batch, List.copyOf(reports.values()), List.of(), 0), List.of());
   }
 }

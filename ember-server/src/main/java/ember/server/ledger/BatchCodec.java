@@ -46,7 +46,7 @@ final class BatchCodec {
               .setSizeBytes(charge.sizeBytes())
               .setReportCount(charge.reportCount()));
     }
-    return message.build();
+    return message.setSpentTagCount(record.spentTagCount()).build();
   }
 
   VerifiedBatch decodeBatch(String key, StoreProto.Batch message) throws DamagedObjectException {
@@ -80,7 +80,13 @@ final class BatchCodec {
       charges.add(
           new ConflictCharge(charge.getAccount(), charge.getSizeBytes(), charge.getReportCount()));
     }
-    return new BatchRecord(batch, reports, charges);
+    int spentTagCount = message.getSpentTagCount();
+    int tagCount = batch.getConflictTags().size();
+    if (spentTagCount < 0 || spentTagCount > tagCount) {
+      throw new DamagedObjectException(
+          key, "it describes " + spentTagCount + " of " + tagCount + " tags");
+    }
+    return new BatchRecord(batch, reports, charges, spentTagCount);
   }
 
   private static ReportKind decodeKind(String key, String name) throws DamagedObjectException {

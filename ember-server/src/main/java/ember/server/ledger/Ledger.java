@@ -172,6 +172,6 @@ public final class Ledger {
     StoredMessages.putMessage(
         store,
         "alerts/" + formatBatchId(batch.getId(), "-") + ".batch",
-        BatchCodec.encodeRecord(new BatchRecord(batch, List.of(), List.of())));
+        BatchCodec.encodeRecord(new BatchRecord(batch, List.of(), List.of(), 0)));
   }
 }

@@ -5,18 +5,24 @@ import ember.core.meeting.MeetingStatistics;
 import ember.core.network.ReportKind;
 import ember.core.routing.PriorityLevel;
 import ember.core.routing.Tier;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Attacks the ember policy and its variants. */
 final class EmberAttackStrategy implements AttackStrategy {
+  /** A peer that takes more than this many tokens' worth in one connection is likely a courier. */
+  private static final int RELAY_TOKEN_COUNT = 12;
+
   private final JunkSupply supply;
   private final LocalJunk localJunk;
+  private final CourierJunk courierJunk;
 
   EmberAttackStrategy(JunkSupply supply, ReceiptStore receipts) {
     this.supply = supply;
     this.localJunk = new LocalJunk(receipts);
+    this.courierJunk = supply.createCourierJunk();
   }
 
   @Override
@@ -34,12 +40,13 @@ final class EmberAttackStrategy implements AttackStrategy {
     List<HostileReport> localReports =
         localJunk.listReports(
             supply.canDoubleSpend() ? supply::drawSlowLinkJunk : () -> drawReport(null));
+    ConnectionJunk junk = new ConnectionJunk();
     // The first connection uses up the allowances of the priority classes.
     return Stream.concat(
         localReports.stream(),
         isFirstToPhone
-            ? PriorityJunk.drawReports(maxCount, this::drawReport)
-            : JunkSupply.generateReports(maxCount, () -> drawReport(null)));
+            ? PriorityJunk.drawReports(maxCount, junk::drawNextReport)
+            : JunkSupply.generateReports(maxCount, () -> junk.drawNextReport(null)));
   }
 
   /** The policy spreads no junk by itself, and a single copy waits longest for a receipt. */
@@ -55,5 +62,25 @@ final class EmberAttackStrategy implements AttackStrategy {
   @Override
   public void observeConnection(MeetingStatistics connection) {
     localJunk.observeConnection(connection);
+  }
+
+  /** Leads with junk for relays, and continues with junk for couriers while that lasts. */
+  private final class ConnectionJunk {
+    private long drawnBytes;
+    private @Nullable Iterator<HostileReport> courierReports;
+
+    @Nullable HostileReport drawNextReport(@Nullable ReportKind kind) {
+      if (kind == null
+          && supply.canDoubleSpend()
+          && drawnBytes >= RELAY_TOKEN_COUNT * supply.getTokenBytes()) {
+        courierReports = courierReports != null ? courierReports : courierJunk.iterateReports();
+        if (courierReports.hasNext()) {
+          return courierReports.next();
+        }
+      }
+      HostileReport report = drawReport(kind);
+      drawnBytes += report == null ? 0 : report.sizeBytes();
+      return report;
+    }
   }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Draws the junk that one hostile phone offers: paid, double-spent, unpaid, corrupt or stalled. */
 final class JunkSupply {
   /** Bounds the search for junk that is neither receipted nor tagged. */
-  private static final int MAX_DRAWS = 8;
+  private static final int MAX_DRAWS = 64;
 
   private static final int SLOW_LINK_TOKEN_COUNT = 2;
 
@@ -60,6 +60,14 @@ final class JunkSupply {
   static Stream<HostileReport> generateReports(
       int maxCount, Supplier<@Nullable HostileReport> supplier) {
     return Stream.generate(supplier).limit(maxCount).filter(Objects::nonNull);
+  }
+
+  CourierJunk createCourierJunk() {
+    return new CourierJunk(environment.pool(), environment.receiptStore(), random);
+  }
+
+  long getTokenBytes() {
+    return environment.profile().getTokenBytes();
   }
 
   boolean canDoubleSpend() {
@@ -116,7 +124,7 @@ final class JunkSupply {
    */
   @Nullable HostileReport drawSlowLinkJunk() {
     long sizeBytes = SLOW_LINK_TOKEN_COUNT * environment.profile().getTokenBytes();
-    for (int i = 0; i < MAX_DRAWS * MAX_DRAWS; i++) {
+    for (int i = 0; i < MAX_DRAWS; i++) {
       JunkReport junk = drawJunk(ReportKind.NORMAL);
       if (junk != null && junk.getReport().sizeBytes() >= sizeBytes && !isTagged(junk)) {
         return factory.spendOnSmallerReport(junk, sizeBytes, random).getReport();

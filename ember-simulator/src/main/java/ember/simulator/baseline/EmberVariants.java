@@ -31,6 +31,7 @@ final class EmberVariants {
         });
     variants.addVariant("server-chunks", settings -> settings.courier.skipsServerChunks = false);
     variants.addVariant("discard", settings -> settings.courier.discardsPartials = false);
+    variants.addVariant("tag-refusal", settings -> settings.courier.refusesConflicted = false);
     variants.addVariant("withholding", settings -> settings.withholdsCargo = false);
     variants.addVariant("lookahead", settings -> settings.courier.safeCapacityFraction = 0);
     variants.addVariant(
