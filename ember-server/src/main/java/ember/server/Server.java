@@ -23,6 +23,7 @@ import ember.server.enrollment.EnrollmentService;
 import ember.server.enrollment.Membership;
 import ember.server.ledger.LedgerFollower;
 import ember.server.ledger.LedgerIngest;
+import ember.server.ledger.RestoreDetector;
 import ember.server.request.StoredRequests;
 import java.io.Closeable;
 import java.io.IOException;
@@ -54,6 +55,7 @@ public final class Server implements Closeable {
   private final StoredRequests requests;
   private final Ingest ingest;
   private final LedgerFollower follower;
+  private final RestoreDetector restoreDetector;
   private final @Nullable EnrollmentService enrollmentService;
   private final List<CacheUpdater> cacheUpdaters;
   private final Closeable storeMonitor;
@@ -78,6 +80,7 @@ public final class Server implements Closeable {
             profile,
             threads.createParallelIo(),
             membership::suspendForRestoreAfter,
+            threads.createSerialExecutor("ember-restore"),
             streamId,
             store ->
                 new Ingest(
@@ -90,12 +93,10 @@ public final class Server implements Closeable {
                     environment));
     ingest = storage.getIngest();
     follower = storage.getFollower();
+    restoreDetector = storage.getRestoreDetector();
     cacheUpdaters =
         Stream.<CacheUpdater.Update>of(
-                couriers::updateCache,
-                follower::updateIndex,
-                requests::updateCache,
-                storage::recheckUnknownBatches)
+                couriers::updateCache, follower::updateIndex, requests::updateCache)
             .map(update -> new CacheUpdater(threads.createSerialExecutor("ember-update"), update))
             .toList();
     visitRecorder = threads.createSerialExecutor("ember-visit");
@@ -116,6 +117,7 @@ public final class Server implements Closeable {
     server.threads.repeatTask(BATCH_TIMER_MILLIS, server.ingest::checkBatchTimer);
     server.threads.repeatTask(BATCH_TIMER_MILLIS, server.ingest::checkFetchTimer);
     server.threads.repeatTask(UPDATE_TIMER_MILLIS, server::updateInBackground);
+    server.threads.repeatTask(UPDATE_TIMER_MILLIS, server.restoreDetector::scheduleChecks);
     return server;
   }
 

@@ -153,19 +153,25 @@ public final class Ledger {
 
   /** The batch goes last, since it is what makes its reports saved. */
   public void writeBatch(BatchRecord record, List<PaidManifest> manifests) throws IOException {
-    StoredMessages.putMessage(
-        store,
-        getManifestsKey(record.batch().getId()),
+    StoreProto.ManifestList list =
         StoreProto.ManifestList.newBuilder()
             .addAllManifests(manifests.stream().map(BatchCodec::encodeManifest).toList())
-            .build());
-    writeRecord(record);
+            .build();
+    String manifestsKey = getManifestsKey(record.batch().getId());
+    store.putInOrderAndSync(
+        List.of(
+            new ObjectStore.Entry(manifestsKey, StoredMessages.encodeMessage(list)),
+            createEntry(record)));
   }
 
   void writeRecord(BatchRecord record) throws IOException {
-    StoredMessages.putMessage(
-        store, getBatchKey(record.batch().getId()), BatchCodec.encodeRecord(record));
-    store.syncWrites();
+    store.putInOrderAndSync(List.of(createEntry(record)));
+  }
+
+  private static ObjectStore.Entry createEntry(BatchRecord record) {
+    return new ObjectStore.Entry(
+        getBatchKey(record.batch().getId()),
+        StoredMessages.encodeMessage(BatchCodec.encodeRecord(record)));
   }
 
   void writeAlert(VerifiedBatch batch) throws IOException {

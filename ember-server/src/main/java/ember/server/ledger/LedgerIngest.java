@@ -9,14 +9,11 @@ import ember.core.report.ReportId;
 import ember.core.report.VerifiedManifest;
 import ember.server.store.ObjectStore;
 import ember.server.store.Spool;
-import ember.server.store.UnconfirmedReadException;
 import ember.server.task.ParallelIo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,20 +22,13 @@ import org.slf4j.LoggerFactory;
 public final class LedgerIngest implements IngestStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(LedgerIngest.class);
 
-  /** Is told that the store has lost a batch, so it must have been restored from a backup. */
-  public interface RestoreListener {
-    void handleRestore(long lostBatchUnixMillis) throws IOException;
-  }
-
   private final ObjectStore store;
   private final Spool spool;
   private final NetworkProfile profile;
   private final ParallelIo parallelIo;
   private final Ledger ledger;
-  private final Ledger confirmedLedger;
-  private final Set<VerifiedBatch> unconfirmedBatches = ConcurrentHashMap.newKeySet();
   private final Partials partials;
-  private final RestoreListener restoreListener;
+  private final RestoreDetector restoreDetector;
   private final LedgerFollower follower;
   private final Ingest ingest;
 
@@ -52,7 +42,8 @@ public final class LedgerIngest implements IngestStore {
       Spool spool,
       NetworkProfile profile,
       ParallelIo parallelIo,
-      RestoreListener restoreListener,
+      RestoreDetector.Listener restoreListener,
+      Executor restoreExecutor,
       long streamId,
       Function<IngestStore, Ingest> ingestFactory) {
     // A missed batch or partial costs only a repeated upload.
@@ -60,12 +51,20 @@ public final class LedgerIngest implements IngestStore {
     this.parallelIo = parallelIo;
     this.spool = spool;
     this.profile = profile;
-    this.restoreListener = restoreListener;
     ledger = new Ledger(this.store, profile, parallelIo);
-    confirmedLedger = new Ledger(store, profile, parallelIo);
     partials = new Partials(this.store, spool, profile);
     ingest = ingestFactory.apply(this);
     follower = new LedgerFollower(ledger, partials, ingest, parallelIo, streamId);
+    restoreDetector =
+        new RestoreDetector(
+            new Ledger(store, profile, parallelIo),
+            ingest.getReceiptLog(),
+            restoreListener,
+            restoreExecutor);
+  }
+
+  public RestoreDetector getRestoreDetector() {
+    return restoreDetector;
   }
 
   public Ingest getIngest() {
@@ -119,51 +118,6 @@ public final class LedgerIngest implements IngestStore {
 
   @Override
   public void handleUnknownBatch(VerifiedBatch batch) {
-    try {
-      follower.updateIndex();
-      if (ingest.getReceiptLog().readBatch(batch.getId()) == null) {
-        checkUnknownBatch(batch);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Checks again the batches whose absence the store could not confirm. */
-  public void recheckUnknownBatches() throws IOException {
-    for (VerifiedBatch batch : List.copyOf(unconfirmedBatches)) {
-      if (!checkUnknownBatch(batch)) {
-        return;
-      }
-      unconfirmedBatches.remove(batch);
-    }
-  }
-
-  /** Raises the alert if the store lacks the batch. Returns false if that is not yet known. */
-  private boolean checkUnknownBatch(VerifiedBatch batch) throws IOException {
-    try {
-      if (confirmedLedger.lacksValidBatch(batch.getId())) {
-        raiseAlert(batch);
-      }
-      return true;
-    } catch (UnconfirmedReadException e) {
-      unconfirmedBatches.add(batch);
-      return false;
-    }
-  }
-
-  private void raiseAlert(VerifiedBatch batch) throws IOException {
-    List<ReportId> lostIds =
-        batch.getReportIds().stream()
-            .filter(reportId -> ingest.getReceiptLog().findBatch(reportId) == null)
-            .toList();
-    LOGGER.error(
-        "a phone holds the receipt {}, signed at {}, which the store lacks; was the store"
-            + " restored from a backup? These receipted reports are missing: {}",
-        Ledger.getBatchKey(batch.getId()),
-        Instant.ofEpochMilli(batch.getServerTimeMillis()),
-        lostIds);
-    restoreListener.handleRestore(batch.getServerTimeMillis());
-    ledger.writeAlert(batch);
+    restoreDetector.addUnknownBatch(batch);
   }
 }

@@ -1,5 +1,6 @@
 package ember.server.store;
 
+import com.google.protobuf.ByteString;
 import ember.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,7 +18,18 @@ import org.jspecify.annotations.Nullable;
  * and list it. There is no conditional write.
  */
 public interface ObjectStore {
+  /** An object to be written. */
+  record Entry(String key, ByteString content) {}
+
   void putObject(String key, byte[] content) throws IOException;
+
+  /** Stores each entry only after the one before it, and then acts as {@link #syncWrites}. */
+  default void putInOrderAndSync(List<Entry> entries) throws IOException {
+    for (Entry entry : entries) {
+      putObject(entry.key(), entry.content().toByteArray());
+    }
+    syncWrites();
+  }
 
   /** Stores the content of a file from the {@link Spool}. The file may be gone afterwards. */
   void putFile(String key, Path spoolFile) throws IOException;

@@ -49,6 +49,11 @@ final class S3Replicas {
     return settings.bucket();
   }
 
+  /** Its threads are unbounded, so one request may wait for another. */
+  ParallelIo getParallelIo() {
+    return parallelIo;
+  }
+
   List<S3Endpoint> getEndpoints() {
     return endpoints;
   }

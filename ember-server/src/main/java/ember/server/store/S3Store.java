@@ -1,5 +1,6 @@
 package ember.server.store;
 
+import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,11 +11,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -28,13 +34,19 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
  * {@link ReadLeases} covers an endpoint that fails.
  */
 public final class S3Store implements ObjectStore {
-  static final String BARRIER_KEY = "barrier.tmp";
+  private static final String BARRIER_PREFIX = "barrier";
 
   /** Garage commits metadata serially, and a batch's small writes queue behind all of these. */
   private static final int MAX_CONCURRENT_FILES = 12;
 
   private final Semaphore filePermits = new Semaphore(MAX_CONCURRENT_FILES, true);
   private final S3Replicas replicas;
+
+  /**
+   * A write that is opened early can get an older timestamp than another node's write to the same
+   * key. Garage would then commit nothing, so such a barrier shares its key with no other process.
+   */
+  private final String ownBarrierKey = BARRIER_PREFIX + "s/" + UUID.randomUUID() + ".tmp";
 
   /** Null if reads may be stale. */
   private final @Nullable ReadLeases leases;
@@ -98,7 +110,44 @@ public final class S3Store implements ObjectStore {
    */
   @Override
   public void syncWrites() throws IOException {
-    putObject(BARRIER_KEY, new byte[1]);
+    putObject(BARRIER_PREFIX + ".tmp", new byte[1]);
+  }
+
+  /**
+   * Opens all requests at once, and withholds each body until the previous write has succeeded.
+   * Garage reads a key's metadata while it awaits the body, which takes an RPC timeout if a node
+   * hangs. So that time is spent once, rather than once for each entry.
+   */
+  @Override
+  public void putInOrderAndSync(List<Entry> entries) throws IOException {
+    List<Entry> allEntries = new ArrayList<>(entries);
+    allEntries.add(new Entry(ownBarrierKey, ByteString.copyFrom(new byte[1])));
+    List<CompletableFuture<Boolean>> outcomes =
+        Stream.generate(CompletableFuture<Boolean>::new).limit(allEntries.size() + 1L).toList();
+    outcomes.get(0).complete(true);
+    replicas
+        .getParallelIo()
+        .forEachItem(
+            IntStream.range(0, allEntries.size()).boxed().toList(),
+            index -> {
+              try {
+                putAfter(outcomes.get(index), allEntries.get(index));
+                outcomes.get(index + 1).complete(true);
+              } finally {
+                outcomes.get(index + 1).complete(false);
+              }
+            });
+  }
+
+  /** If {@code previousOutcome} is false, it stores nothing and throws. */
+  private void putAfter(CompletableFuture<Boolean> previousOutcome, Entry entry)
+      throws IOException {
+    ContentStreamProvider content =
+        () -> new GatedInputStream(entry.content().newInput(), previousOutcome);
+    putBody(
+        entry.key(),
+        RequestBody.fromContentProvider(
+            content, entry.content().size(), "application/octet-stream"));
   }
 
   @Override
@@ -145,7 +194,7 @@ public final class S3Store implements ObjectStore {
 
   /** Returns whether the object belongs to this class, so that no listing or backup has it. */
   static boolean isInternalKey(String key) {
-    return key.equals(BARRIER_KEY) || key.endsWith(ReadLeases.KEY_SUFFIX);
+    return key.startsWith(BARRIER_PREFIX) || key.endsWith(ReadLeases.KEY_SUFFIX);
   }
 
   private boolean isConfirmed(String key, S3Replicas.Responses<?> responses) throws IOException {

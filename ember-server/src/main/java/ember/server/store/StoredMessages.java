@@ -16,8 +16,11 @@ public final class StoredMessages {
 
   public static void putMessage(ObjectStore store, String key, MessageLite message)
       throws IOException {
-    ByteString version = ByteString.copyFrom(new byte[] {VERSION});
-    store.putObject(key, version.concat(message.toByteString()).toByteArray());
+    store.putObject(key, encodeMessage(message).toByteArray());
+  }
+
+  public static ByteString encodeMessage(MessageLite message) {
+    return ByteString.copyFrom(new byte[] {VERSION}).concat(message.toByteString());
   }
 
   /** Throws {@link NoSuchFileException} if there is no such object. */

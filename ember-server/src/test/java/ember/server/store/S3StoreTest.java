@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import ember.server.task.DaemonThreads;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,6 +16,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +34,7 @@ class S3StoreTest {
   S3StoreTest() throws IOException {
     stub.createContext("/bucket/whole.bin", exchange -> sendContent(exchange, CONTENT.length));
     stub.createContext("/bucket/cut.bin", exchange -> sendContent(exchange, CONTENT.length + 1));
+    stub.setExecutor(Executors.newCachedThreadPool(DaemonThreads.createFactory("stub")));
     stub.start();
   }
 
@@ -57,6 +63,51 @@ class S3StoreTest {
 
       assertThat(store.readObject("whole.bin")).isEqualTo(CONTENT);
     }
+  }
+
+  /** Returns the keys whose bodies the stub gets in full, in the order in which it ends them. */
+  private List<String> acceptWritesExcept(String rejectedKey) {
+    List<String> storedKeys = new CopyOnWriteArrayList<>();
+    stub.createContext(
+        "/bucket",
+        exchange -> {
+          try (exchange) {
+            String key = exchange.getRequestURI().getPath().replace("/bucket/", "");
+            exchange.getRequestBody().readAllBytes();
+            if (exchange.getRequestMethod().equals("PUT") && !key.equals(rejectedKey)) {
+              storedKeys.add(key);
+            }
+            exchange.sendResponseHeaders(key.equals(rejectedKey) ? 503 : 200, -1);
+          }
+        });
+    return storedKeys;
+  }
+
+  private void putThreeInOrder() throws IOException {
+    new S3Store(createSettings(stub.getAddress().getPort()))
+        .putInOrderAndSync(
+            Stream.of("a.bin", "b.bin", "c.bin")
+                .map(key -> new ObjectStore.Entry(key, ByteString.copyFrom(CONTENT)))
+                .toList());
+  }
+
+  @Test
+  void completesOverlappingWritesInOrder() throws IOException {
+    List<String> storedKeys = acceptWritesExcept("");
+
+    putThreeInOrder();
+
+    assertThat(storedKeys).hasSize(4).startsWith("a.bin", "b.bin", "c.bin");
+    assertThat(storedKeys.get(3)).matches(S3Store::isInternalKey);
+  }
+
+  @Test
+  void completesNoWriteAfterOneThatFails() {
+    List<String> storedKeys = acceptWritesExcept("b.bin");
+
+    assertThatThrownBy(this::putThreeInOrder).hasMessageContaining("b.bin failed");
+
+    assertThat(storedKeys).containsExactly("a.bin");
   }
 
   @Test
