@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import ember.server.task.ParallelIo;
 import java.util.Set;
 
 /** Looks into a server's store for the reports of each receipt batch. Thread-safe. */
@@ -24,6 +25,7 @@ final class ReceiptAuditor {
   private final ReceiptVerifier verifier;
   private final StoreRetry retry;
   private final Ledger ledger;
+private final ParallelIo parallelIo = ParallelIo.createDefault();
   private final Set<BatchId> listedBatchIds = new HashSet<>();
 
   ReceiptAuditor(RunContext context, Path serverDirectory) throws IOException {
@@ -39,11 +41,9 @@ final class ReceiptAuditor {
     ReceiptRecord.Builder receipt =
         ReceiptRecord.newBuilder().setTimeMicros(timeMicros).setBatch(batch);
     try {
-      for (ReportId id : verifier.verifyBatch(Batches.toStatement(batch)).getReportIds()) {
-        if (!retry.readStore(() -> hasReport(id))) {
-          receipt.addMissingReportIds(id.toByteString());
-        }
-      }
+      List<ReportId> ids = verifier.verifyBatch(Batches.toStatement(batch)).getReportIds();
+List<Boolean> presences = parallelIo.mapItems(ids, id -> retry.readStore(() -> hasReport(id)));
+for (int index = 0; index < ids.size(); index++) { if (!presences.get(index)) { receipt.addMissingReportIds(ids.get(index).toByteString()); } }
     } catch (VerificationException invalid) {
       // The checker reports it.
     }
