@@ -1,10 +1,11 @@
 package ember.testbed.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import ember.archive.source.ArchiveSource;
 import ember.archive.source.DamageException;
 import ember.archive.source.JunkException;
-import ember.archive.source.ParallelTasks;
 import ember.archive.source.Receipts;
 import ember.archive.source.Unsealer;
 import ember.core.crypto.Sha256;
@@ -17,6 +18,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -27,7 +29,8 @@ public final class StoreInspector {
   private StoreInspector() {}
 
   /** Returns each stored copy that an export could recover, which takes a stored batch too. */
-  public static List<InspectedReport> inspectStore(Path serverDirectory) throws IOException {
+  public static List<InspectedReport> inspectStore(Path serverDirectory, Progress progress)
+      throws IOException {
     try (ServerDirectory directory = ServerDirectory.open(serverDirectory)) {
       ArchiveSource source = new ArchiveSource(directory);
       Unsealer unsealer = source.createUnsealer();
@@ -35,15 +38,18 @@ public final class StoreInspector {
       Map<ReportId, VerifiedBatch> batches =
           Receipts.mapEarliestBatches(source.readAllBatches(damage -> {}));
       Queue<InspectedReport> reports = new ConcurrentLinkedQueue<>();
-      ParallelTasks.processAll(
-          source.getLedger().listReportIds(),
-          Progress.NONE,
-          id -> {
-            VerifiedBatch batch = batches.get(id);
-            if (batch != null) {
-              reports.add(inspectReport(unsealer, batch, id));
-            }
-          });
+      // In any other order, each report would read its batch's list of manifests again.
+      List<ReportId> ids =
+          source.getLedger().listReportIds().stream()
+              .filter(batches::containsKey)
+              .sorted(
+                  Comparator.comparing(
+                      id -> requireNonNull(batches.get(id)), Receipts.EARLIEST_FIRST))
+              .toList();
+      source.processAll(
+          ids,
+          progress,
+          id -> reports.add(inspectReport(unsealer, requireNonNull(batches.get(id)), id)));
       return List.copyOf(reports);
     }
   }

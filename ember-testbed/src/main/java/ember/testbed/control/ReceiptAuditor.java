@@ -8,6 +8,7 @@ import ember.core.receipt.ReceiptVerifier;
 import ember.core.report.ReportId;
 import ember.server.ServerDirectory;
 import ember.server.ledger.Ledger;
+import ember.server.task.ParallelIo;
 import ember.testbed.history.Batches;
 import ember.testbed.history.ReceiptRecord;
 import ember.testbed.radio.ObservedBatch;
@@ -17,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import ember.server.task.ParallelIo;
 import java.util.Set;
 
 /** Looks into a server's store for the reports of each receipt batch. Thread-safe. */
@@ -25,7 +25,7 @@ final class ReceiptAuditor {
   private final ReceiptVerifier verifier;
   private final StoreRetry retry;
   private final Ledger ledger;
-private final ParallelIo parallelIo = ParallelIo.createDefault();
+  private final ParallelIo parallelIo = ParallelIo.createDefault();
   private final Set<BatchId> listedBatchIds = new HashSet<>();
 
   ReceiptAuditor(RunContext context, Path serverDirectory) throws IOException {
@@ -42,8 +42,13 @@ private final ParallelIo parallelIo = ParallelIo.createDefault();
         ReceiptRecord.newBuilder().setTimeMicros(timeMicros).setBatch(batch);
     try {
       List<ReportId> ids = verifier.verifyBatch(Batches.toStatement(batch)).getReportIds();
-List<Boolean> presences = parallelIo.mapItems(ids, id -> retry.readStore(() -> hasReport(id)));
-for (int index = 0; index < ids.size(); index++) { if (!presences.get(index)) { receipt.addMissingReportIds(ids.get(index).toByteString()); } }
+      List<Boolean> presences =
+          parallelIo.mapItems(ids, id -> retry.readStore(() -> hasReport(id)));
+      for (int index = 0; index < ids.size(); index++) {
+        if (!presences.get(index)) {
+          receipt.addMissingReportIds(ids.get(index).toByteString());
+        }
+      }
     } catch (VerificationException invalid) {
       // The checker reports it.
     }

@@ -73,6 +73,10 @@ public final class History {
     return invalidReceipts;
   }
 
+  public int countReceiptedReports() {
+    return receiptMicrosById.size();
+  }
+
   /** Returns the time of the first receipt for a report, or {@link Long#MAX_VALUE}. */
   public long getReceiptMicros(ReportId id) {
     return receiptMicrosById.getOrDefault(id, Long.MAX_VALUE);

@@ -67,11 +67,14 @@ public final class Testbed {
           History.readHistory(
               recording.historyFiles(),
               new ProfileReceiptVerifier(recording.profile(), BouncyCastleSignatures.INSTANCE));
-      listener.startPhase("Checking", 1);
+      listener.startPhase("Checking", history.countReceiptedReports());
       List<InspectedReport> store =
           options
               .createStoreRetry(listener)
-              .readStore(() -> StoreInspector.inspectStore(serverDirectory));
+              .readStore(
+                  () ->
+                      StoreInspector.inspectStore(
+                          serverDirectory, (completedCount, totalCount) -> listener.finishStep()));
       ViolationLog violations = HistoryChecker.checkPromises(scaled, timeline, history, store);
       Map<String, ?> extraKeys =
           Map.of(
@@ -85,7 +88,6 @@ public final class Testbed {
           new OutcomeBuilder(scaled, timeline, history)
               .buildOutcome(options.policy, options.byteScale, violations, extraKeys);
       RunSummary summary = ResultDirectory.writeResult(scenario, outcome, directory.root());
-      listener.finishStep();
       result = Optional.of(new Result(outcome, summary));
     }
     if (!options.keepsPhones && result.map(r -> r.outcome().violationCount() == 0).orElse(true)) {
