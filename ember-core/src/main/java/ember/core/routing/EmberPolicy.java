@@ -16,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class EmberPolicy implements RoutingPolicy {
   public static final RoutingPolicy.Factory FACTORY = createFactory(new EmberSettings());
 
-  private static final byte STATE_VERSION = 1;
+  /** Version 1 ends before the state of the {@link CoverSelector}. */
+  private static final byte STATE_VERSION = 2;
 
   private final LinkHistory links = new LinkHistory();
   private final OfferRanking ranking;
+  private final CoverSelector cover;
   private final IntakeAllowance allowance;
   private final Selector selector;
   private final @Nullable ServerChunks serverChunks;
@@ -30,6 +32,7 @@ public final class EmberPolicy implements RoutingPolicy {
 
   EmberPolicy(EmberSettings settings, BufferView buffer, Random random, ByteString savedState) {
     ranking = new OfferRanking(settings, buffer, links, random);
+    cover = new CoverSelector(settings, buffer, random);
     allowance = new IntakeAllowance(settings, buffer, links, random);
     if (buffer.getRole() == PhoneRole.COURIER) {
       ServerChunks chunks = new ServerChunks();
@@ -48,9 +51,10 @@ public final class EmberPolicy implements RoutingPolicy {
 
   private void readState(ByteBuffer input) {
     try {
-      if (input.hasRemaining() && input.get() == STATE_VERSION) {
+      if (input.hasRemaining() && input.get() <= STATE_VERSION) {
         allowance.readState(input);
         links.readState(input);
+        cover.readState(input);
       }
     } catch (BufferUnderflowException truncated) {
       // The state holds only estimates, which the next meetings rebuild.
@@ -60,10 +64,15 @@ public final class EmberPolicy implements RoutingPolicy {
   @Override
   public ByteString encodeState() {
     ByteBuffer output =
-        ByteBuffer.allocate(1 + IntakeAllowance.ENCODED_BYTES + LinkHistory.MAX_ENCODED_BYTES);
+        ByteBuffer.allocate(
+            1
+                + IntakeAllowance.ENCODED_BYTES
+                + LinkHistory.MAX_ENCODED_BYTES
+                + CoverSelector.ENCODED_BYTES);
     output.put(STATE_VERSION);
     allowance.writeState(output);
     links.writeState(output);
+    cover.writeState(output);
     return ByteString.copyFrom(output.array(), 0, output.position());
   }
 
@@ -74,12 +83,12 @@ public final class EmberPolicy implements RoutingPolicy {
 
   @Override
   public int computeHint(HeldReport report) {
-    return OfferRanking.getTier(report).getHint();
+    return ranking.getTier(report).getHint();
   }
 
   @Override
   public int computeInitialState(@Nullable Offer offer) {
-    return ranking.drawInitialState();
+    return offer == null ? 0 : cover.drawState(offer);
   }
 
   @Override
@@ -88,8 +97,8 @@ public final class EmberPolicy implements RoutingPolicy {
   }
 
   @Override
-  public int computeStateAfterHandover(HeldReport report) {
-    return ranking.drawStateAfterHandover(report);
+  public void recordCompletion(HeldReport report) {
+    cover.recordCompletion(report);
   }
 
   @Override

@@ -9,58 +9,67 @@ public final class EmberSettings {
   public final CourierSettings courier = new CourierSettings();
 
   /** The allowance of an empty relay for promoted reports, as a share. */
-  public double promotedShare = 0.06;
+  public double promotedShare = 0.09;
+
+  /** That allowance falls with this power of the free space. */
+  public double taperExponent = 7;
+
+  /** It rises to its full value over this many first meetings, when junk is most of the supply. */
+  public double rampMeetingCount = 25;
 
   /** The allowance for reports with no known second copy, as a share. It outlasts the others. */
   public double scarceShare = 0.014;
 
-  /** The allowance of an empty relay for reports that their sender only relays, as a share. */
-  public double ordinaryShare = 0.002;
-
-  /** A relay whose daily intake of promoted reports is below this share takes ordinary ones. */
-  public double quietDailyShare = 0.06;
-
-  /** The number of meetings over which a relay comes to believe that its city is quiet. */
-  public double warmUpMeetingCount = 36;
+  /** A sender marks reports as scarce until they reach this share. */
+  public double markedScarceShare = 0.011;
 
   /** In this many first meetings a relay takes every tier alike, as a trial by hand expects. */
   public int trialMeetingCount = 2;
 
-  /** The largest allowance that receipts can open, as a share. */
-  public double maxTurnoverShare = 0.08;
-
   /** Receipts that free less than this share a day open no allowance. */
-  public double minDailyTurnoverShare = 0.022;
-
-  /** The share that only scarce reports may fill, unless receipts are freeing space. */
-  public double scarceReserveShare = 0.15;
-
-  /** The allowance falls with this power of the free space above the reserve. */
-  public double taperExponent = 2;
+  public double minDailyTurnoverShare = 0.016;
 
   /** The allowance for promoted reports is at least what receipts free in this many days. */
-  public double promotedTurnoverDays = 4;
+  public double promotedTurnoverDays = 3.5;
+
+  /** The largest allowance for promoted reports that receipts open in this way, as a share. */
+  public double maxTurnoverShare = 0.035;
+
+  /** The allowance for scarce reports grows by what receipts free in this many days. */
+  public double scarceTurnoverDays = 0.1;
+
+  /** The part of its free space that a relay in a quiet city adds to the allowance of any tier. */
+  public double quietFraction = 0.35;
+
+  /** A city is quiet if a relay's daily intake of promoted reports is far below this share. */
+  public double quietDailyShare = 0.027;
+
+  /** The number of meetings over which a relay comes to believe that its city is quiet. */
+  public double warmUpMeetingCount = 45;
 
   /**
-   * The allowance for ordinary reports grows by the space that receipts free, and promoted reports
-   * do not refill, in this many days.
+   * A relay adds to the allowance of any tier the part of its free space that equals the part of
+   * its reports that receipts delete in this many days.
    */
-  public double ordinaryTurnoverDays = 1;
+  public double drainDays = 0.6;
 
-  /** The part of the intake of promoted reports that counts as refilling that space. */
-  public double refillWeight = 0.65;
+  /** A daily part below this does not count for {@link #drainDays}. */
+  public double minDailyDrainFraction = 0.05;
 
   /** The time constant with which a spent allowance returns. */
   public double refillMinutes = 10;
 
-  /** The probability that a relay promotes a report of someone else, as cover for its own. */
-  public double coverProbability = 0.08;
+  /**
+   * The bytes that a relay promotes as cover for each scarce byte that it takes. More cover hides
+   * reporters better, and costs score and second copies.
+   */
+  public double coverRatio = 0.4;
 
-  /** The mean number of handovers after which a cover report is no longer promoted. */
-  public double coverHandoverCount = 2;
+  /** The probability that a copy of an urgent report is cover. Each one has dozens of copies. */
+  public double urgentCoverProbability = 0.03;
 
   /** The age that counts as much as one handover in the ranking of ordinary reports. */
-  public double daysPerHandover = 30;
+  public double daysPerHandover = 8;
 
   /** A report fits a link if its missing bytes are at most this multiple of the link's capacity. */
   public double fitFactor = 0.9;

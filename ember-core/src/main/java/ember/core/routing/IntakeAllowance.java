@@ -16,7 +16,13 @@ final class IntakeAllowance {
   private static final double MEMORY_DAYS = 2;
 
   /** The scarce allowance falls to zero over this last share of the buffer. */
-  private static final double SCARCE_TAPER_SHARE = 0.15;
+  private static final double SCARCE_TAPER_SHARE = 0.04;
+
+  /** Keeps a nearly empty buffer from looking as if receipts drained it at once. */
+  private static final double MIN_OCCUPIED_SHARE = 0.05;
+
+  /** A link is fast if its allowance for one meeting reaches this share of the buffer. */
+  private static final double FAST_LINK_SHARE = 0.06;
 
   private final EmberSettings settings;
   private final BufferView buffer;
@@ -59,46 +65,59 @@ final class IntakeAllowance {
   private double computeLimitBytes(Tier tier) {
     double capacityBytes = (double) buffer.getCapacityBytes();
     double freeShare = buffer.getIntakeRoomBytes() / capacityBytes;
-    double spareShare = Math.max(0, freeShare - settings.scarceReserveShare);
-    double taper =
-        StrictMath.pow(spareShare / (1 - settings.scarceReserveShare), settings.taperExponent);
-    double turnoverShare =
-        Math.max(0, getDailyBytes(freedBytes) / capacityBytes - settings.minDailyTurnoverShare);
-    double share =
-        Math.max(
-            settings.promotedShare * taper,
-            Math.min(settings.maxTurnoverShare, settings.promotedTurnoverDays * turnoverShare));
-    if (tier == Tier.SCARCE) {
-      share = Math.max(share, settings.scarceShare * Math.min(1, freeShare / SCARCE_TAPER_SHARE));
-    }
-    double linkBytes = settings.linkAllowanceFactor * links.getUsualCapacityBytes();
-    double limitBytes = Math.min(share * capacityBytes, linkBytes);
-    if (tier != Tier.ORDINARY || isInTrial()) {
-      return limitBytes;
-    }
-    double refillShare = settings.refillWeight * getDailyBytes(promotedBytes) / capacityBytes;
-    double ordinaryShare =
-        settings.ordinaryShare * taper
-            + settings.ordinaryTurnoverDays * Math.max(0, turnoverShare - refillShare);
+    double linkShare = settings.linkAllowanceFactor * links.getUsualCapacityBytes() / capacityBytes;
     // On slow links, the ordinary reports that fit are so often junk that copying them loses.
-    double linkRatio = Math.min(1, linkBytes / capacityBytes / settings.promotedShare);
-    double scaleBytes = capacityBytes * linkRatio * linkRatio;
-    double quietness = computeQuietness(settings.quietDailyShare * scaleBytes);
-    return Math.min(limitBytes, ordinaryShare * scaleBytes + limitBytes * quietness);
+    double linkRatio = Math.min(1, linkShare / FAST_LINK_SHARE);
+    double share = linkRatio * linkRatio * computeOpenShare(freeShare, linkRatio * linkRatio);
+    if (tier != Tier.ORDINARY || isInTrial()) {
+      share += Math.min(linkShare, computePromotedShare(freeShare));
+    }
+    if (tier == Tier.SCARCE) {
+      share = Math.max(share, Math.min(linkShare, computeScarceShare(freeShare)));
+    }
+    return share * capacityBytes;
+  }
+
+  /** Fills a buffer over days, or replaces what receipts delete. */
+  private double computePromotedShare(double freeShare) {
+    double ramp = isInTrial() ? 1 : Math.min(1, (meetingCount + 3) / settings.rampMeetingCount);
+    return Math.max(
+        settings.promotedShare * ramp * StrictMath.pow(freeShare, settings.taperExponent),
+        Math.min(settings.maxTurnoverShare, settings.promotedTurnoverDays * getTurnoverShare()));
+  }
+
+  private double computeScarceShare(double freeShare) {
+    return settings.scarceShare * Math.min(1, freeShare / SCARCE_TAPER_SHARE)
+        + settings.scarceTurnoverDays * getTurnoverShare();
+  }
+
+  private double getTurnoverShare() {
+    return Math.max(0, getDailyShare(freedBytes) - settings.minDailyTurnoverShare);
   }
 
   /**
-   * Returns 1 if no promoted reports have arrived lately, and 0 at {@code thresholdBytes} a day. In
-   * a quiet city this lets reports travel many hops. It starts at 0, when junk is nearly all that
-   * there is to copy.
+   * Opens every tier where the mesh, and not the couriers, limits delivery: few reports arrive, or
+   * receipts soon delete those that do. Reports then travel many hops.
    */
-  private double computeQuietness(double thresholdBytes) {
-    double warmUp = Math.min(1, meetingCount / settings.warmUpMeetingCount);
-    return Math.max(0, warmUp - getDailyBytes(promotedBytes) / Math.max(1, thresholdBytes));
+  private double computeOpenShare(double freeShare, double linkScale) {
+    double drainFraction = getDailyShare(freedBytes) / (1 - freeShare + MIN_OCCUPIED_SHARE);
+    double quietness = computeQuietness(settings.quietDailyShare * linkScale);
+    return freeShare
+        * (settings.quietFraction * quietness * quietness
+            + settings.drainDays * Math.max(0, drainFraction - settings.minDailyDrainFraction));
   }
 
-  private double getDailyBytes(DecayingSum sum) {
-    return sum.getValue(buffer.getElapsedMillis()) / MEMORY_DAYS;
+  /**
+   * Returns 1 if no promoted reports have arrived lately, and 0 at {@code thresholdShare} a day. It
+   * starts at 0, when junk is nearly all that there is to copy.
+   */
+  private double computeQuietness(double thresholdShare) {
+    double warmUp = Math.min(1, meetingCount / settings.warmUpMeetingCount);
+    return Math.max(0, warmUp - getDailyShare(promotedBytes) / thresholdShare);
+  }
+
+  private double getDailyShare(DecayingSum sum) {
+    return sum.getValue(buffer.getElapsedMillis()) / MEMORY_DAYS / buffer.getCapacityBytes();
   }
 
   void recordPromotedBytes(long sizeBytes) {

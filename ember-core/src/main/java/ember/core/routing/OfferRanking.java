@@ -1,5 +1,7 @@
 package ember.core.routing;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,16 +13,13 @@ import java.util.concurrent.TimeUnit;
  * are not junk, so it promotes them, mixed with relayed reports drawn as cover.
  */
 final class OfferRanking {
-  private static final int STATE_ORDINARY = 0;
-  private static final int STATE_COVER = 1;
-
   /** A courier that has held a report this long may have lost its route, and offers it again. */
   static final long OVERDUE_CARGO_MILLIS = TimeUnit.DAYS.toMillis(4);
 
   private static final double DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
 
-  /** Separates the groups of the ranking. A cost within a group is less than this. */
-  private static final float GROUP_COST = 4_096;
+  /** A sort key holds a group, the bits of a cost, and the report's index in this many bits. */
+  private static final int INDEX_BITS = 28;
 
   /** Claims of scarce reports are ignored while recent ones exceed this share of the buffer. */
   private static final double MAX_CLAIMED_SHARE = 0.01;
@@ -31,17 +30,14 @@ final class OfferRanking {
   private final LinkHistory links;
   private final Random random;
 
+  /** The size of the largest report that the latest ranking marked as scarce. */
+  private long maxScarceBytes = Long.MAX_VALUE;
+
   OfferRanking(EmberSettings settings, BufferView buffer, LinkHistory links, Random random) {
     this.settings = settings;
     this.buffer = buffer;
     this.links = links;
     this.random = random;
-  }
-
-  int drawInitialState() {
-    boolean isCover =
-        buffer.getRole() == PhoneRole.RELAY && random.nextDouble() < settings.coverProbability;
-    return isCover ? STATE_COVER : STATE_ORDINARY;
   }
 
   /**
@@ -56,7 +52,7 @@ final class OfferRanking {
       return false;
     }
     long nowMillis = buffer.getElapsedMillis();
-    if (getTier(report) == Tier.SCARCE) {
+    if (isUncopied(report)) {
       if (claimedScarceBytes.getValue(nowMillis) > MAX_CLAIMED_SHARE * buffer.getCapacityBytes()) {
         return false;
       }
@@ -65,22 +61,24 @@ final class OfferRanking {
     return true;
   }
 
-  /** Ends cover after a few handovers, so that junk drawn as cover does not multiply. */
-  int drawStateAfterHandover(HeldReport report) {
-    return random.nextDouble() * settings.coverHandoverCount < 1
-        ? STATE_ORDINARY
-        : report.getRoutingState();
+  static boolean isPromoted(HeldReport report) {
+    return CoverSelector.isOwnOrCover(report) && !report.isConflicted();
   }
 
-  static Tier getTier(HeldReport report) {
-    if (report.isConflicted() || !(report.isOwn() || report.getRoutingState() == STATE_COVER)) {
-      return Tier.ORDINARY;
+  private static boolean isUncopied(HeldReport report) {
+    return isPromoted(report) && report.getHandoverCount() == 0;
+  }
+
+  Tier getTier(HeldReport report) {
+    if (isUncopied(report) && report.getSummary().sizeBytes() <= maxScarceBytes) {
+      return Tier.SCARCE;
     }
-    return report.getHandoverCount() == 0 ? Tier.SCARCE : Tier.PROMOTED;
+    return isPromoted(report) ? Tier.PROMOTED : Tier.ORDINARY;
   }
 
   List<HeldReport> rankReports() {
     HeldReport[] reports = buffer.getReports().toArray(new HeldReport[0]);
+    maxScarceBytes = findMaxScarceBytes(reports);
     long nowMillis = buffer.getElapsedMillis();
     long[] keys = new long[reports.length];
     int keyCount = 0;
@@ -88,41 +86,74 @@ final class OfferRanking {
       HeldReport report = reports[index];
       long ageMillis = Math.max(0, nowMillis - report.getProgressMillis());
       if (report.isComplete() && !isWithheld(report, ageMillis)) {
-        // The bits of non-negative floats sort as the floats do.
-        keys[keyCount++] =
-            (long) Float.floatToIntBits(computeCost(report, ageMillis)) << 32 | index;
+        Tier tier = getTier(report);
+        // The 31 bits of non-negative floats sort as the floats do.
+        long costBits = Float.floatToIntBits((float) computeCost(report, tier, ageMillis));
+        keys[keyCount++] = ((long) getGroup(report, tier) << 31 | costBits) << INDEX_BITS | index;
       }
     }
     Arrays.sort(keys, 0, keyCount);
     List<HeldReport> ranked = new ArrayList<>(keyCount);
     for (int rank = 0; rank < keyCount; rank++) {
-      ranked.add(reports[(int) keys[rank]]);
+      ranked.add(reports[(int) keys[rank] & ((1 << INDEX_BITS) - 1)]);
     }
     return ranked;
+  }
+
+  /**
+   * Marks only the smallest uncopied reports, as many as one peer takes. A longer backlog would
+   * show a busy reporter, and small ones first gives the most captures a second copy.
+   */
+  private long findMaxScarceBytes(HeldReport[] reports) {
+    LongList sizes = new LongArrayList();
+    for (HeldReport report : reports) {
+      if (report.isComplete() && isUncopied(report)) {
+        sizes.add(report.getSummary().sizeBytes());
+      }
+    }
+    sizes.sort(null);
+    double remainingBytes = settings.markedScarceShare * buffer.getCapacityBytes();
+    for (int i = 0; i < sizes.size(); i++) {
+      remainingBytes -= (double) sizes.getLong(i);
+      if (remainingBytes <= 0) {
+        return sizes.getLong(i);
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /** A courier's cargo is on its way out; a copy would take link time and become a duplicate. */
   private boolean isWithheld(HeldReport report, long ageMillis) {
     return settings.withholdsCargo
         && buffer.getRole() == PhoneRole.COURIER
-        && !report.isOwn()
+        && !CoverSelector.isOwnOrCover(report)
         && ageMillis < OVERDUE_CARGO_MILLIS;
   }
 
-  /**
-   * Orders by conflict, fit to the usual link, tier, and then fewest handovers. Ordinary reports
-   * also go newest first: junk has fewer copies than evidence, so it waits longer for its receipt.
-   */
-  private float computeCost(HeldReport report, long ageMillis) {
-    boolean isOrdinary = getTier(report) == Tier.ORDINARY;
+  /** Orders by conflict, then fit to the usual link, then tier. */
+  private int getGroup(HeldReport report, Tier tier) {
     boolean isOversized =
         report.getSummary().priceBytes() > settings.fitFactor * links.getUsualCapacityBytes();
-    int group = (report.isConflicted() ? 4 : 0) + (isOversized ? 2 : 0) + (isOrdinary ? 1 : 0);
-    double cost =
-        report.getHandoverCount()
-            + (isOrdinary
-                ? ageMillis / DAY_MILLIS / settings.daysPerHandover
-                : random.nextDouble());
-    return (float) (group * GROUP_COST + Math.min(cost, GROUP_COST - 1));
+    return (report.isConflicted() ? 8 : 0)
+        + (isOversized ? 4 : 0)
+        + (Tier.SCARCE.getHint() - tier.getHint());
+  }
+
+  /**
+   * A peer takes about the same bytes whichever promoted report leads, so each leads in proportion
+   * to its size; otherwise small junk would gain. Ordinary reports go newest first: junk has fewer
+   * copies than evidence, so it waits longer for its receipt.
+   */
+  private double computeCost(HeldReport report, Tier tier, long ageMillis) {
+    double sizeBytes = (double) report.getSummary().sizeBytes();
+    return switch (tier) {
+      case SCARCE -> sizeBytes;
+      case PROMOTED ->
+          Math.abs(StrictMath.log(1 - random.nextDouble()))
+              * (1 + report.getHandoverCount())
+              / sizeBytes;
+      case ORDINARY ->
+          report.getHandoverCount() + ageMillis / DAY_MILLIS / settings.daysPerHandover;
+    };
   }
 }

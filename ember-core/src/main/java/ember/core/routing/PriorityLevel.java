@@ -18,11 +18,11 @@ public final class PriorityLevel {
     return level << HINT_SHIFT | normalHint;
   }
 
-  static int getHintLevel(int hint) {
+  public static int getHintLevel(int hint) {
     return (hint >> HINT_SHIFT) & TOP;
   }
 
-  static int getNormalHint(int hint) {
+  public static int getNormalHint(int hint) {
     return hint & ((1 << HINT_SHIFT) - 1);
   }
 

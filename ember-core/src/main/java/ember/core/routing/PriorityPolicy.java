@@ -47,7 +47,7 @@ public final class PriorityPolicy implements RoutingPolicy {
 
   @Override
   public Iterator<HeldReport> rankOffers() {
-    return ranking.rankOffers(normal.rankOffers());
+    return ranking.rankOffers(normal);
   }
 
   @Override
@@ -100,13 +100,6 @@ public final class PriorityPolicy implements RoutingPolicy {
   @Override
   public boolean acceptHandoverClaim(HeldReport report, int sentChunkCount) {
     return !isPreview(report) && normal.acceptHandoverClaim(report, sentChunkCount);
-  }
-
-  @Override
-  public int computeStateAfterHandover(HeldReport report) {
-    return PriorityLevel.hasState(report)
-        ? report.getRoutingState()
-        : normal.computeStateAfterHandover(report);
   }
 
   @Override

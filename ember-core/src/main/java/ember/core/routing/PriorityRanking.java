@@ -54,10 +54,8 @@ final class PriorityRanking {
 
   /** Returns the state of a copy that was taken at {@code level}. */
   int drawCopyState(Offer offer, int level) {
-
     boolean isCover =
         level == PriorityLevel.TOP
-            && buffer.getRole() == PhoneRole.RELAY
             && offer.kind() == ReportKind.PREVIEW
             && random.nextDouble() < settings.previewCoverProbability;
     return PriorityLevel.encodeState(isCover ? level : Math.max(0, level - 1), meetingNumber);
@@ -87,8 +85,7 @@ final class PriorityRanking {
    * cover.
    */
   static boolean isPromotedUrgent(HeldReport report) {
-    return report.getSummary().kind() == ReportKind.URGENT
-        && OfferRanking.getTier(report) != Tier.ORDINARY;
+    return report.getSummary().kind() == ReportKind.URGENT && OfferRanking.isPromoted(report);
   }
 
   private int computePreviewLevel(HeldReport preview) {
@@ -106,7 +103,8 @@ final class PriorityRanking {
    * Orders requested reports, those with no second copy, urgent ones and the rest, and merges in
    * the previews.
    */
-  Iterator<HeldReport> rankOffers(Iterator<HeldReport> normalRanking) {
+  Iterator<HeldReport> rankOffers(RoutingPolicy normalPolicy) {
+    Iterator<HeldReport> normalRanking = normalPolicy.rankOffers();
     List<HeldReport> requested = new ArrayList<>();
     List<HeldReport> scarce = new ArrayList<>();
     List<HeldReport> urgent = new ArrayList<>();
@@ -115,7 +113,7 @@ final class PriorityRanking {
       HeldReport report = normalRanking.next();
       if (buffer.isRequested(report.getSummary().id())) {
         requested.add(report);
-      } else if (OfferRanking.getTier(report) == Tier.SCARCE && normal.isEmpty()) {
+      } else if (normalPolicy.computeHint(report) == Tier.SCARCE.getHint() && normal.isEmpty()) {
         scarce.add(isPromotedUrgent(report) ? 0 : scarce.size(), report);
       } else {
         (isPromotedUrgent(report) ? urgent : normal).add(report);
@@ -138,7 +136,8 @@ final class PriorityRanking {
     while (ranking.hasNext()) {
       HeldReport preview = ranking.next();
       long ageMillis = buffer.getElapsedMillis() - preview.getProgressMillis();
-      if (preview.isOwn() || ageMillis >= OfferRanking.OVERDUE_CARGO_MILLIS) {
+      if (PriorityLevel.getStateLevel(preview) == PriorityLevel.TOP
+          || ageMillis >= OfferRanking.OVERDUE_CARGO_MILLIS) {
         offered.add(preview);
       }
     }

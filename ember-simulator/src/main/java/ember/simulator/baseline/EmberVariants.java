@@ -17,11 +17,12 @@ final class EmberVariants {
   static Map<String, RoutingPolicy.Factory> createFactories() {
     EmberVariants variants = new EmberVariants();
     variants.addVariant("allowance", settings -> settings.refillMinutes = 1e-6);
-    variants.addVariant("tiers", settings -> settings.ordinaryShare = 1_000);
+    variants.addVariant("tiers", settings -> settings.trialMeetingCount = Integer.MAX_VALUE);
     variants.addVariant("scarce", settings -> settings.scarceShare = 0);
     variants.addVariant("turnover", settings -> settings.minDailyTurnoverShare = 1_000);
-    variants.addVariant("quiet", settings -> settings.quietDailyShare = 0);
-    variants.addVariant("cover", settings -> settings.coverProbability = 0);
+    variants.addVariant("quiet", settings -> settings.quietFraction = 0);
+    variants.addVariant("drain", settings -> settings.drainDays = 0);
+    variants.addVariant("cover", settings -> settings.coverRatio = 0);
     variants.addVariant("claim-limit", settings -> settings.limitsHandoverClaims = false);
     variants.addVariant(
         "cancel",

@@ -1,9 +1,12 @@
 package ember.simulator.radio;
 
+import static java.util.Objects.requireNonNullElse;
+
 import ember.core.meeting.Endpoint;
 import ember.core.meeting.LinkCosts;
 import ember.core.meeting.Meeting;
 import ember.core.meeting.Message;
+import ember.core.meeting.Offer;
 import ember.core.meeting.ProtocolViolationException;
 import ember.simulator.scenario.Micros;
 import java.util.ArrayDeque;
@@ -52,6 +55,7 @@ public final class RadioLink {
   private long radioBytes;
   private long controlBytes;
   private int repeatedBatchCount;
+  private @Nullable List<Offer> firstOffersToInitiator;
 
   public RadioLink(LinkSettings settings, Station initiator, Station responder, Dialer dialer) {
     this.startMicros = settings.startMicros();
@@ -65,6 +69,11 @@ public final class RadioLink {
     this.initiator = new Transmitter(this, initiator);
     this.responder = new Transmitter(this, responder);
     this.deadlineMicros = Math.max(0, durationMicros - latencyMicros);
+  }
+
+  /** Returns the first page of offers that reached the initiator, or an empty list. */
+  public List<Offer> getFirstOffersToInitiator() {
+    return requireNonNullElse(firstOffersToInitiator, List.of());
   }
 
   /** Runs the whole window. */
@@ -211,6 +220,11 @@ public final class RadioLink {
   }
 
   private void deliverMessage(ConnectionEnd receiver, Message message, long sizeBytes) {
+    if (firstOffersToInitiator == null
+        && receiver.transmitter == initiator
+        && message instanceof Message.Offers page) {
+      firstOffersToInitiator = page.offers();
+    }
     int oldBatchCount = countReceivedBatches(receiver);
     try {
       receiver.receiveMessage(message);

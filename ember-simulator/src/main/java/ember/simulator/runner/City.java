@@ -16,6 +16,7 @@ final class City {
   final List<SimulatedPhone> phones = new ArrayList<>();
   final SimulatedServer server;
   final CargoAccount cargo;
+  final ExposureAccount exposure;
 
   City(World world) {
     this.world = world;
@@ -26,6 +27,7 @@ final class City {
     }
     server = new SimulatedServer(world, faults.getOrDefault(Scenario.SERVER, List.of()));
     cargo = new CargoAccount(world);
+    exposure = new ExposureAccount(world.captures, world.scenario.captures().size());
     phones.forEach(SimulatedNode::ensureRunning);
     server.ensureRunning();
   }
@@ -53,6 +55,9 @@ final class City {
             initiator.createDialer(false, () -> responder.startMeeting(false)));
     link.runLink();
     initiator.counters.addLink(link, initiator.isHostile());
+    if (initiator.isHostile()) {
+      exposure.addOffers(responder, link.getFirstOffersToInitiator(), responder.clock.getMicros());
+    }
   }
 
   /** Opens a row of {@code meetings.csv} with the server. */

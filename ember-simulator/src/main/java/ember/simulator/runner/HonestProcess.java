@@ -9,6 +9,7 @@ import ember.core.network.ReportKind;
 import ember.core.receipt.VerifiedBatch;
 import ember.core.report.ReportId;
 import ember.core.report.VerifiedManifest;
+import ember.core.routing.HeldReport;
 import ember.core.routing.PhoneRole;
 import ember.core.token.Token;
 import ember.simulator.model.ModelNetwork;
@@ -126,5 +127,10 @@ final class HonestProcess {
   /** The core has no eviction, so this deletes with a receipt that the server never signed. */
   private void evictReport(ReportId id) {
     node.deleteReport(world.network.forgeReceipt(id));
+  }
+
+  boolean holdsOwnReport(ReportId id) {
+    HeldReport report = node.findReport(id);
+    return report != null && report.isOwn();
   }
 }

@@ -40,6 +40,7 @@ final class OutcomeCollector {
     extraKeys.putAll(city.cargo.previews.getExtraKeys());
     extraKeys.putAll(city.cargo.losses.getExtraKeys(sumSavedBytes()));
     extraKeys.putAll(city.server.operator.getExtraKeys());
+    extraKeys.put("reporter_exposure", city.exposure.computeOwnShares());
     extraKeys.put("hostile_radio_bytes", totals.hostileRadioBytes);
     extraKeys.put("token_bytes", world.network.getProfile().getTokenBytes());
     extraKeys.put("receipt_batches", (long) world.getSignedReceipts().countBatches());

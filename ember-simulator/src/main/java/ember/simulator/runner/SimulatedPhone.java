@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import ember.core.meeting.Endpoint;
 import ember.core.receipt.VerifiedBatch;
+import ember.core.report.ReportId;
 import ember.core.token.Token;
 import ember.simulator.attack.HostileEnvironment;
 import ember.simulator.attack.HostilePhone;
@@ -67,6 +68,10 @@ final class SimulatedPhone extends SimulatedNode {
 
   PhoneDisk getDisk() {
     return disk;
+  }
+
+  boolean holdsOwnReport(ReportId id) {
+    return honestProcess != null && honestProcess.holdsOwnReport(id);
   }
 
   /** A capture waits until the process runs. It is refused if that never happens. */
