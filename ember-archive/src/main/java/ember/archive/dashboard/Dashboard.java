@@ -53,7 +53,7 @@ public final class Dashboard implements Closeable {
     Indexer indexer = new Indexer(source, unsealer, database);
     guard = new LoginGuard(disk, cache.resolve("login.token"));
     monitor = new StoreMonitor(indexer, directory.openMembership());
-    GalleryPage gallery = new GalleryPage(index, indexer, pages);
+    GalleryPage gallery = new GalleryPage(index, monitor, pages);
     ReportPage report =
         new ReportPage(source, unsealer, index, new Requester(directory, Clock.systemUTC()), pages);
     ReportImages images = new ReportImages(disk, cache.resolve("thumbnails"), unsealer);

@@ -3,40 +3,86 @@ package ember.archive.dashboard;
 import ember.archive.export.DateFilter;
 import ember.archive.export.DateFilter.TimeField;
 import ember.archive.index.IndexReader;
-import ember.archive.index.Indexer;
+import ember.archive.index.IndexedReport;
+import ember.archive.index.ReportSelection;
 import ember.archive.source.FileNames;
+import ember.core.report.ReportId;
+import ember.core.report.ReportMetadata;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The searchable list of originals and previews. */
 final class GalleryPage {
   private static final int PAGE_SIZE = 48;
 
   private final IndexReader index;
-  private final Indexer indexer;
+  private final StoreMonitor monitor;
   private final Pages pages;
 
-  record Search(String query, String since, String until, boolean isByCapture) {
-    String formatUrl(long beforeKey) {
-      return "/?q=%s&since=%s&until=%s&time=%s&before=%s"
+  /** The fields of the search form. A time of day is optional, and refines its date. */
+  record Search(
+      String query,
+      String since,
+      String sinceTime,
+      String until,
+      String untilTime,
+      boolean isByCapture,
+      boolean isOriginalsOnly,
+      boolean isPreviewsOnly) {
+    ReportSelection getSelection() {
+      if (isOriginalsOnly) {
+        return ReportSelection.ORIGINALS;
+      }
+      return isPreviewsOnly ? ReportSelection.PREVIEWS : ReportSelection.ALL;
+    }
+
+    DateFilter parseFilter() {
+      return DateFilter.parse(
+          isByCapture ? TimeField.CAPTURE : TimeField.RECEIPT,
+          formatBound(since, sinceTime),
+          formatBound(until, untilTime));
+    }
+
+    private static String formatBound(String date, String time) {
+      if (date.isEmpty() && !time.isEmpty()) {
+        throw new IllegalArgumentException("the time " + time + " needs a date");
+      }
+      return time.isEmpty() ? date : date + "T" + time + "Z";
+    }
+
+    String formatUrl() {
+      return "/?q=%s&since=%s&since_time=%s&until=%s&until_time=%s&time=%s&kind=%s"
           .formatted(
               FileNames.encodePercent(query),
               FileNames.encodePercent(since),
+              FileNames.encodePercent(sinceTime),
               FileNames.encodePercent(until),
+              FileNames.encodePercent(untilTime),
               isByCapture ? "capture" : "receipt",
-              beforeKey);
+              getSelection().name().toLowerCase(Locale.ROOT));
     }
   }
 
-  record View(
-      Search search, List<ReportView> reports, String nextUrl, String pendingCount, String error) {}
+  /** {@code isOriginalSaved} is true for a preview whose original has arrived. */
+  record Card(ReportView report, boolean isOriginalSaved) {}
 
-  GalleryPage(IndexReader index, Indexer indexer, Pages pages) {
+  record View(
+      Search search,
+      List<Card> cards,
+      String firstUrl,
+      String nextUrl,
+      String pendingCount,
+      String problem,
+      String error) {}
+
+  GalleryPage(IndexReader index, StoreMonitor monitor, Pages pages) {
     this.index = index;
-    this.indexer = indexer;
+    this.monitor = monitor;
     this.pages = pages;
   }
 
@@ -45,35 +91,57 @@ final class GalleryPage {
         new Search(
             getParameter(context, "q"),
             getParameter(context, "since"),
+            getParameter(context, "since_time"),
             getParameter(context, "until"),
-            getParameter(context, "time").equals("capture"));
+            getParameter(context, "until_time"),
+            getParameter(context, "time").equals("capture"),
+            getParameter(context, "kind").equals("originals"),
+            getParameter(context, "kind").equals("previews"));
+    String before = getParameter(context, "before");
     List<IndexReader.Match> matches = List.of();
     String error = "";
     try {
-      String before = getParameter(context, "before");
-      TimeField field = search.isByCapture() ? TimeField.CAPTURE : TimeField.RECEIPT;
       matches =
           index.searchReports(
               search.query(),
-              DateFilter.parse(field, search.since(), search.until()),
+              search.getSelection(),
+              search.parseFilter(),
               before.isEmpty() ? Long.MAX_VALUE : Long.parseLong(before),
               PAGE_SIZE + 1);
     } catch (IllegalArgumentException e) {
       context.status(HttpStatus.BAD_REQUEST);
       error = "Cannot search: " + e.getMessage();
     }
-    long pendingCount = indexer.getPendingCount();
+    long pendingCount = monitor.getIndexer().getPendingCount();
     pages.renderPage(
         context,
         "gallery",
         new View(
             search,
-            matches.stream().limit(PAGE_SIZE).map(m -> ReportView.fromReport(m.report())).toList(),
+            createCards(matches.stream().limit(PAGE_SIZE).map(IndexReader.Match::report).toList()),
+            before.isEmpty() ? "" : search.formatUrl(),
             matches.size() > PAGE_SIZE
-                ? search.formatUrl(matches.get(PAGE_SIZE - 1).sortKey())
+                ? search.formatUrl() + "&before=" + matches.get(PAGE_SIZE - 1).sortKey()
                 : "",
             pendingCount > 0 ? Pages.formatCount(pendingCount) : "",
+            monitor.describeProblem(),
             error));
+  }
+
+  private List<Card> createCards(List<IndexedReport> reports) throws IOException {
+    List<ReportId> savedIds =
+        index.filterSavedIds(
+            reports.stream().map(GalleryPage::findOriginalId).filter(Objects::nonNull).toList());
+    return reports.stream()
+        .map(
+            report ->
+                new Card(ReportView.fromReport(report), savedIds.contains(findOriginalId(report))))
+        .toList();
+  }
+
+  private static @Nullable ReportId findOriginalId(IndexedReport report) {
+    ReportMetadata.PreviewTarget target = report.metadata().previewOf();
+    return target == null ? null : target.reportId();
   }
 
   private static String getParameter(Context context, String name) {

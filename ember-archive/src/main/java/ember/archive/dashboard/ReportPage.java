@@ -19,7 +19,6 @@ import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -96,7 +95,7 @@ final class ReportPage {
             full != null,
             target != null && full != null && !full.originalHash().equals(target.originalHash()),
             target == null ? "" : HexFormat.of().formatHex(target.originalHash().toByteArray()),
-            requestEndTime == null ? "" : requestEndTime.truncatedTo(ChronoUnit.SECONDS).toString(),
+            requestEndTime == null ? "" : Pages.formatTime(requestEndTime.toEpochMilli()),
             requester.hasKey()));
   }
 

@@ -8,6 +8,7 @@ import ember.archive.source.FileNames;
 import ember.archive.source.ParallelTasks;
 import ember.archive.source.UnsealedReport;
 import ember.core.report.ReportId;
+import ember.core.report.ReportMetadata;
 import ember.disk.Disk;
 import ember.disk.DiskFile;
 import ember.disk.LocalDisk;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -31,6 +33,9 @@ import java.util.zip.ZipOutputStream;
  * for documents that it converts to text, so photos and clips do not go there.
  */
 public final class UwaziExporter {
+  /** Whitespace that starts and ends with a line break. NUL is written as a space. */
+  private static final Pattern LINE_BREAKS = Pattern.compile("\\v(?:[\\v\\h\\x00\\ufeff]*\\v)?");
+
   private final ReportExtractor extractor;
   private final Path staging;
   private final ZipOutputStream zip;
@@ -84,11 +89,29 @@ public final class UwaziExporter {
           report.id(),
           getEntryName(report),
           report.originalHash(),
-          report.metadata(),
+          removeBlankLines(report.metadata()),
           getReceiptTimeMillis(report));
     }
     text.flush();
     return extractor.createResult(reports.size());
+  }
+
+  /**
+   * Uwazi counts each blank line of the file as a failed row, also inside a quoted cell, and stops
+   * the import after 25 in sequence or 500 in all.
+   */
+  private static ReportMetadata removeBlankLines(ReportMetadata metadata) {
+    return new ReportMetadata(
+        metadata.fileName(),
+        metadata.captureTimeMillis(),
+        removeBlankLines(metadata.note()),
+        removeBlankLines(metadata.location()),
+        removeBlankLines(metadata.pseudonym()),
+        metadata.previewOf());
+  }
+
+  private static String removeBlankLines(String text) {
+    return LINE_BREAKS.matcher(text).replaceAll("\n");
   }
 
   /** Stages the original first, since an entry that fails verification cannot be withdrawn. */

@@ -4,32 +4,28 @@ import static ember.archive.index.IndexDatabase.SEQUENCE_BITS;
 
 import com.google.protobuf.ByteString;
 import ember.archive.export.DateFilter;
-import ember.core.crypto.VerificationException;
 import ember.core.receipt.BatchId;
 import ember.core.report.ReportId;
-import ember.core.report.ReportMetadata;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Queries the index, also while it is being written. Thread-safe. */
 public final class IndexReader {
-  private static final Pattern WHITESPACE = Pattern.compile("\\s+");
+  private static final Pattern ID_OR_HASH = Pattern.compile("\\p{XDigit}{64}");
   private static final int MAX_QUERY_LENGTH = 200;
-  private static final int MIN_TERM_LENGTH = 3;
 
   private final IndexDatabase database;
 
@@ -43,54 +39,76 @@ public final class IndexReader {
   /**
    * Returns reports, the latest first by the filter's time, which is compared in whole seconds.
    *
-   * @param query words that must each occur within the note, file name, location or pseudonym
-   * @throws IllegalArgumentException if the query is too long or too short
+   * @param query words and quoted phrases that must each occur within the note, file name, location
+   *     or pseudonym; or a report's ID or SHA-256
+   * @throws IllegalArgumentException if the query is too long
    */
-  public List<Match> searchReports(String query, DateFilter filter, long beforeKey, int maxCount)
+  public List<Match> searchReports(
+      String query, ReportSelection selection, DateFilter filter, long beforeKey, int maxCount)
       throws IOException {
-    String prefix = IndexDatabase.getPrefix(filter.field());
-    String key = prefix + "_key";
-    long start = convertToKey(filter.start());
-    long end = Math.min(beforeKey, convertToKey(filter.end()));
-    IndexDatabase.RowMapper<Match> mapper = row -> new Match(row.getLong(key), mapReport(row));
-    if (query.isBlank()) {
-      String sql = "SELECT * FROM reports WHERE KEY >= ? AND KEY < ? ORDER BY KEY DESC LIMIT ?";
-      return runQuery(sql.replace("KEY", key), mapper, start, end, maxCount);
+    if (query.length() > MAX_QUERY_LENGTH) {
+      throw new IllegalArgumentException(
+          "the query has " + query.length() + " characters; the limit is " + MAX_QUERY_LENGTH);
     }
-    String sql =
-        """
-        SELECT * FROM reports WHERE KEY IN (
-          SELECT rowid FROM TEXTS WHERE TEXTS MATCH ? AND rowid >= ? AND rowid < ?
-          ORDER BY rowid DESC LIMIT ?)
-        ORDER BY KEY DESC
-        """;
-    return runQuery(
-        sql.replace("KEY", key).replace("TEXTS", prefix + "_text"),
-        mapper,
-        quoteTerms(query),
-        start,
-        end,
-        maxCount);
+    long startKey = convertToKey(filter.start());
+    long endKey = Math.min(beforeKey, convertToKey(filter.end()));
+    String keyColumn = IndexDatabase.getKeyColumn(filter.field());
+    List<String> terms = SearchText.parseTerms(query, selection);
+    List<Long> keys = new ArrayList<>();
+    if (terms.isEmpty()) {
+      String sql = "SELECT KEY FROM reports WHERE KEY >= ? AND KEY < ? ORDER BY KEY DESC LIMIT ?";
+      keys.addAll(readKeys(sql, keyColumn, startKey, endKey, maxCount));
+    } else {
+      keys.addAll(
+          new TextSearch(database, filter.field(), terms, startKey, endKey, maxCount).findKeys());
+    }
+    if (ID_OR_HASH.matcher(query).matches()) {
+      // The unary plus keeps SQLite from walking the index of the key instead.
+      String sql =
+          "SELECT KEY FROM reports WHERE (id = ?4 OR original_hash = ?4)"
+              + " AND +KEY >= ?1 AND +KEY < ?2 ORDER BY +KEY DESC LIMIT ?3";
+      keys.addAll(
+          readKeys(sql, keyColumn, startKey, endKey, maxCount, HexFormat.of().parseHex(query)));
+    }
+    return database.runQuery(
+        "SELECT * FROM reports WHERE %1$s IN %2$s ORDER BY %1$s DESC LIMIT %3$s"
+            .formatted(keyColumn, formatParameterList(keys.size()), maxCount),
+        row -> new Match(row.getLong(keyColumn), mapReport(row)),
+        keys.toArray());
+  }
+
+  private List<Long> readKeys(String sql, String keyColumn, Object... values) throws IOException {
+    return database.runQuery(sql.replace("KEY", keyColumn), row -> row.getLong(1), values);
+  }
+
+  /** Returns those of {@code ids} that the index has. */
+  public List<ReportId> filterSavedIds(List<ReportId> ids) throws IOException {
+    return database.runQuery(
+        "SELECT id FROM reports WHERE id IN " + formatParameterList(ids.size()),
+        IndexReader::readId,
+        ids.stream().map(id -> id.toByteString().toByteArray()).toArray());
   }
 
   public @Nullable IndexedReport findReport(ReportId id) throws IOException {
     Object key = id.toByteString().toByteArray();
     List<IndexedReport> rows =
-        runQuery("SELECT * FROM reports WHERE id = ?", IndexReader::mapReport, key);
+        database.runQuery("SELECT * FROM reports WHERE id = ?", IndexReader::mapReport, key);
     return rows.isEmpty() ? null : rows.get(0);
   }
 
   /** Returns whether a receipt batch names any of these tokens as spent twice. */
   public boolean hasConflict(LongList tokenFingerprints) throws IOException {
-    String parameters = String.join(",", Collections.nCopies(tokenFingerprints.size(), "?"));
-    String sql = "SELECT 1 FROM conflicts WHERE fingerprint IN (" + parameters + ")";
-    return !runQuery(sql, row -> 1, tokenFingerprints.toArray()).isEmpty();
+    String sql =
+        "SELECT 1 FROM conflicts WHERE fingerprint IN "
+            + formatParameterList(tokenFingerprints.size());
+    return !database.runQuery(sql, row -> 1, tokenFingerprints.toArray()).isEmpty();
   }
 
   /** Returns the arrivals of each hour that has a receipt, by its start. */
   public NavigableMap<Instant, Arrivals> readHourlyArrivals() throws IOException {
     NavigableMap<Instant, Arrivals> hours = new TreeMap<>();
-    runQuery(
+    database
+        .runQuery(
             "SELECT * FROM arrivals",
             row ->
                 Map.entry(
@@ -105,26 +123,8 @@ public final class IndexReader {
     return hours;
   }
 
-  /**
-   * Quotes each word, so that none is read as FTS5 syntax. Trigrams cannot find a word of under
-   * three characters by itself, so a query with one is searched as a whole phrase.
-   */
-  private static String quoteTerms(String query) {
-    String text = IndexDatabase.normalizeText(query).strip();
-    if (isTooShort(text) || query.length() > MAX_QUERY_LENGTH) {
-      throw new IllegalArgumentException(
-          "a search needs " + MIN_TERM_LENGTH + " to " + MAX_QUERY_LENGTH + " characters");
-    }
-    List<String> words = List.of(WHITESPACE.split(text));
-    List<String> terms =
-        words.stream().anyMatch(IndexReader::isTooShort) ? List.of(String.join(" ", words)) : words;
-    return terms.stream()
-        .map(term -> '"' + term.replace("\"", "\"\"") + '"')
-        .collect(Collectors.joining(" "));
-  }
-
-  private static boolean isTooShort(String term) {
-    return term.codePointCount(0, term.length()) < MIN_TERM_LENGTH;
+  private static String formatParameterList(int parameterCount) {
+    return "(" + String.join(",", Collections.nCopies(parameterCount, "?")) + ")";
   }
 
   private static long convertToKey(Instant time) {
@@ -133,26 +133,16 @@ public final class IndexReader {
   }
 
   private static IndexedReport mapReport(ResultSet row) throws SQLException {
-    try {
-      return new IndexedReport(
-          ReportId.fromBytes(ByteString.copyFrom(row.getBytes("id"))),
-          new BatchId(row.getLong("stream"), row.getInt("number")),
-          row.getLong("receipt_millis"),
-          row.getLong("size_bytes"),
-          ByteString.copyFrom(row.getBytes("original_hash")),
-          ReportMetadata.parse(ByteString.copyFrom(row.getBytes("metadata"))));
-    } catch (VerificationException e) {
-      throw new SQLException(e);
-    }
+    return new IndexedReport(
+        readId(row),
+        new BatchId(row.getLong("stream"), row.getInt("number")),
+        row.getLong("receipt_millis"),
+        row.getLong("size_bytes"),
+        ByteString.copyFrom(row.getBytes("original_hash")),
+        IndexDatabase.readMetadata(row));
   }
 
-  private <T> List<T> runQuery(String sql, IndexDatabase.RowMapper<T> mapper, Object... values)
-      throws IOException {
-    try (Connection connection = database.openConnection();
-        PreparedStatement statement = connection.prepareStatement(sql)) {
-      return IndexDatabase.readRows(IndexDatabase.bindValues(statement, values), mapper);
-    } catch (SQLException e) {
-      throw database.describeFailure(e);
-    }
+  private static ReportId readId(ResultSet row) throws SQLException {
+    return ReportId.fromBytes(ByteString.copyFrom(row.getBytes("id")));
   }
 }

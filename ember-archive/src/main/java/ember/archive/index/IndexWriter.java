@@ -15,8 +15,6 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Adds to the index in transactions. One thread of one process uses it. */
@@ -25,15 +23,13 @@ final class IndexWriter implements AutoCloseable {
 
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
-
-  /** FTS5 flushes a segment whenever a row ID descends, so a transaction's rows are sorted. */
-  private final Map<TimeField, Map<Long, String>> pendingTexts =
-      Map.of(TimeField.RECEIPT, new TreeMap<>(), TimeField.CAPTURE, new TreeMap<>());
+  private final TextBlockWriter textBlocks;
 
   IndexWriter(IndexDatabase database) throws SQLException {
     connection = database.openConnection();
     prepareStatement("PRAGMA cache_size = -" + CACHE_KIBIBYTES).execute();
     connection.setAutoCommit(false);
+    textBlocks = new TextBlockWriter(connection);
   }
 
   List<BatchId> listBatchIds() throws SQLException {
@@ -50,18 +46,13 @@ final class IndexWriter implements AutoCloseable {
 
   void addReport(IndexedReport report) throws SQLException {
     ReportMetadata metadata = report.metadata();
-    String text =
-        IndexDatabase.normalizeText(
-            String.join(
-                "\n",
-                metadata.note(),
-                metadata.fileName(),
-                metadata.location(),
-                metadata.pseudonym()));
+    long receiptKey = allocateKey(TimeField.RECEIPT, report.receiptTimeMillis());
+    long captureKey = allocateKey(TimeField.CAPTURE, metadata.captureTimeMillis());
+    textBlocks.addReport(receiptKey, captureKey, metadata);
     prepareStatement(
             "INSERT INTO reports VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
-            allocateKey(TimeField.RECEIPT, report.receiptTimeMillis(), text),
-            allocateKey(TimeField.CAPTURE, metadata.captureTimeMillis(), text),
+            receiptKey,
+            captureKey,
             encodeId(report.id()),
             report.batchId().streamId(),
             report.batchId().number(),
@@ -95,14 +86,7 @@ final class IndexWriter implements AutoCloseable {
   }
 
   void commitTransaction() throws SQLException {
-    for (Map.Entry<TimeField, Map<Long, String>> table : pendingTexts.entrySet()) {
-      String prefix = IndexDatabase.getPrefix(table.getKey());
-      String sql = "INSERT INTO " + prefix + "_text (rowid, text) VALUES (?, ?)";
-      for (Map.Entry<Long, String> row : table.getValue().entrySet()) {
-        prepareStatement(sql, row.getKey(), row.getValue()).executeUpdate();
-      }
-      table.getValue().clear();
-    }
+    textBlocks.flushBlock();
     connection.commit();
   }
 
@@ -112,17 +96,15 @@ final class IndexWriter implements AutoCloseable {
     connection.close();
   }
 
-  private long allocateKey(TimeField field, long timeMillis, String text) throws SQLException {
-    String column = IndexDatabase.getPrefix(field) + "_key";
+  private long allocateKey(TimeField field, long timeMillis) throws SQLException {
+    String column = IndexDatabase.getKeyColumn(field);
     long first = TimeUnit.MILLISECONDS.toSeconds(timeMillis) << SEQUENCE_BITS;
     String sql = "SELECT max(" + column + ") FROM reports WHERE " + column + " < ?";
     long previous =
         IndexDatabase.readRows(
                 prepareStatement(sql, first + (1 << SEQUENCE_BITS)), row -> row.getLong(1))
             .get(0);
-    long key = Math.max(first, previous + 1);
-    Objects.requireNonNull(pendingTexts.get(field)).put(key, text);
-    return key;
+    return Math.max(first, previous + 1);
   }
 
   private void addArrivals(long timeMillis, Arrivals arrivals) throws SQLException {

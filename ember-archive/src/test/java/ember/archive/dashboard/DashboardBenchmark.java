@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import ember.archive.TestStore;
+import ember.archive.source.FileNames;
 import ember.archive.source.ParallelTasks;
 import ember.core.receipt.ReceiptFormat;
 import ember.core.report.ReportId;
@@ -45,6 +46,16 @@ class DashboardBenchmark {
           "/?q=north+south",
           "/?q=north+south&time=capture",
           "/?q=north+word7+word19",
+          "/?q=north+south+word+img+jpg+word1+word2+.jpg+img_+ord+wor&time=capture",
+          "/?q=word1+word2+word3+word4+word5+word6+word7+word8+word9&time=capture",
+          "/?q=word11+word12+word13+word14+word15&time=capture",
+          "/?q=%22word1+word1+word1+word1+word1+word1%22&time=capture",
+          "/?q=word9999+word9998&time=capture",
+          "/?q=north+x&time=capture",
+          "/?q=img&time=capture&until=2027-01-03",
+          "/?q=" + FileNames.encodePercent("الشمال الجنوب") + "&time=capture",
+          "/?q=" + "0".repeat(64),
+          "/?kind=previews&time=capture",
           "/network",
           "/metrics");
 
@@ -97,6 +108,7 @@ class DashboardBenchmark {
     for (int i = 0; i < 8; i++) {
       note.add("word" + (int) Math.pow(10_000, random.nextDouble()));
     }
+    note.add(random.nextBoolean() ? "دخان فوق الجسر في الشمال" : "دخان فوق الجسر في الجنوب");
     long captureMillis = TestStore.CAPTURE_MILLIS + random.nextLong(elapsedMillis);
     return new ReportMetadata(
         "IMG_" + index + ".jpg", captureMillis, note.toString(), "", "", null);

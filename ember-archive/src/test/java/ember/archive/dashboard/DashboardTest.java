@@ -10,6 +10,7 @@ import ember.archive.StoreFixture;
 import ember.archive.TestStore;
 import ember.archive.request.Requester;
 import ember.archive.source.FileNames;
+import ember.core.crypto.Sha256;
 import ember.core.report.ReportId;
 import ember.core.report.ReportMetadata;
 import ember.link.HostPort;
@@ -22,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.time.Clock;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,6 +33,8 @@ import org.junit.jupiter.api.Test;
 
 class DashboardTest extends StoreFixture {
   private static final String SCRIPT = "\"><script>document.title='injected'</script><img id=x>";
+  private static final String SHA256_OF_A =
+      HexFormat.of().formatHex(Sha256.createDigest().digest(new byte[] {'a'}));
   private static final Pattern REPORT_LINK = Pattern.compile("<a href=\"/reports/(\\w+)\"");
   private static final Pattern NEXT_LINK = Pattern.compile("rel=\"next\" href=\"([^\"]+)\"");
   private static final HttpClient CLIENT = HttpClient.newHttpClient();
@@ -89,20 +93,30 @@ class DashboardTest extends StoreFixture {
   void searchesByTextAndByEitherTime() throws Exception {
     ReportId bridge = addNote("Smoke over the north BRIDGE, gate 7", 5000);
     receiptAndIndex(DAY_2);
-    ReportId arabic = addNote("دخان فوق الجِسْر", 1000);
+    ReportId arabic = addNote("دخان فوق الجِسْر عند البوابة ٩", 1000);
     receiptAndIndex(DAY_3);
 
     assertThat(listReports("/")).containsExactly(arabic, bridge);
     assertThat(listReports("/?time=capture")).containsExactly(bridge, arabic);
     assertThat(searchText("bridge smoke")).containsExactly(bridge);
     assertThat(searchText("gate 7")).containsExactly(bridge);
+    assertThat(searchText("7 \"NORTH  bridge\" smoke")).containsExactly(bridge);
+    assertThat(searchText("“bridge north”")).isEmpty();
+    assertThat(searchText("\"7 a.txt\"")).isEmpty();
     assertThat(searchText("جسر")).containsExactly(arabic);
+    assertThat(searchText("\u200fبوابه 9")).containsExactly(arabic);
+    assertThat(searchText(bridge.toString())).containsExactly(bridge);
+    assertThat(searchText(SHA256_OF_A)).containsExactly(arabic, bridge);
+    assertThat(listReports("/?since=2027-01-02&since_time=10:01")).containsExactly(arabic);
+    assertThat(listReports("/?until=2027-01-03&until_time=00:01")).containsExactly(bridge);
     assertThat(searchText("smoke\" OR \"جسر NEAR( ' --")).isEmpty();
     assertThat(listReports("/?until=2027-01-02")).containsExactly(bridge);
     assertThat(listReports("/?q=smoke&since=2027-01-03")).isEmpty();
     assertThat(listReports("/?q=txt&time=capture&until=1970-01-01T00:00:02Z"))
         .containsExactly(arabic);
-    for (String path : List.of("/?since=01/02/2027", "/?q=a", "/?before=x")) {
+    for (String path :
+        List.of(
+            "/?since=01/02/2027", "/?q=" + "a".repeat(201), "/?since_time=10:00", "/?before=x")) {
       assertThat(fetchPath(path).statusCode()).as(path).isEqualTo(400);
     }
   }
@@ -116,6 +130,20 @@ class DashboardTest extends StoreFixture {
     receiptAndIndex(DAY_2);
     assertThat(listReports("/")).containsExactlyInAnyOrderElementsOf(ids);
     assertThat(listReports("/?q=same&time=capture")).containsExactlyInAnyOrderElementsOf(ids);
+  }
+
+  @Test
+  void galleryFiltersByKindAndMarksPreviewsWhoseOriginalIsSaved() throws Exception {
+    ReportId original = addNote("clip", 0);
+    ReportId pending = addPreview(new ReportId(1, 2, 3, 4));
+    receiptAndIndex(DAY_2);
+    ReportId fulfilled = addPreview(original);
+    receiptAndIndex(DAY_3);
+
+    assertThat(listReports("/?kind=originals")).containsExactly(original);
+    assertThat(listReports("/?kind=previews&q=clip")).containsExactly(fulfilled, pending);
+    assertThat(fetchText("/")).containsOnlyOnce("original saved");
+    assertThat(fetchText("/?until=2027-01-02")).doesNotContain("original saved");
   }
 
   @Test
@@ -165,6 +193,7 @@ class DashboardTest extends StoreFixture {
     receiptAndIndex(DAY_2);
     assertThat(fetchPath("/health").statusCode()).isEqualTo(503);
     assertThat(listReports("/")).containsExactly(intact);
+    assertThat(fetchText("/")).contains("Reports may be missing");
 
     dashboard.close();
     TestStore.flipLastByte(store.getCiphertextPath(damaged));

@@ -207,7 +207,8 @@ class ExportTest extends StoreFixture {
   @Test
   void uwaziZipListsEachAttachmentAndHasNoFormulas() throws Exception {
     store.addReport(
-        new ReportMetadata("=cmd.jpg", 0, "=1+1;@SUM(A1)\n -2", "\t+3", "a-b", null),
+        new ReportMetadata(
+            "=cmd.jpg", 0, "=1+1;@SUM(A1)\r\n\0\n\u3000\n\n -2", "\t+3", "a-b", null),
         ByteString.copyFromUtf8("formula"));
     store.signBatch("2027-01-01T00:00:00Z");
     store.addCiphertext(new byte[9], ByteString.copyFrom(new byte[32]));

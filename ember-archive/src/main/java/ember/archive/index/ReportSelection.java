@@ -1,0 +1,8 @@
+package ember.archive.index;
+
+/** The kinds of report that a search returns. */
+public enum ReportSelection {
+  ALL,
+  ORIGINALS,
+  PREVIEWS
+}
