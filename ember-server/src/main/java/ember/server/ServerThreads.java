@@ -17,6 +17,13 @@ final class ServerThreads {
    */
   private static final int REPORT_THREAD_COUNT = 32;
 
+  /**
+   * A large report counts as several, since a receipt waits for all bytes that are being synced.
+   */
+  private static final long BYTES_PER_PERMIT = 5_000_000;
+
+  private static final int MAX_PERMITS_PER_REPORT = 8;
+
   /** Lets 20 couriers each have one fetch in progress and the next one requested. */
   static final int FETCH_SLOT_COUNT = 48;
 
@@ -34,7 +41,7 @@ final class ServerThreads {
     return new IngestEnvironment(
         options.elapsedMillis(),
         System::currentTimeMillis,
-        options.isSynchronous() ? Runnable::run : this::submitReportTask,
+        options.isSynchronous() ? (sizeBytes, task) -> task.run() : this::submitReportTask,
         createSerialExecutor("ember-batch"),
         FETCH_SLOT_COUNT);
   }
@@ -47,14 +54,15 @@ final class ServerThreads {
     return options.isSynchronous() ? ParallelIo.SEQUENTIAL : ParallelIo.createDefault();
   }
 
-  private void submitReportTask(Runnable task) {
-    reportPermits.acquireUninterruptibly();
+  private void submitReportTask(long sizeBytes, Runnable task) {
+    int permitCount = (int) Math.min(MAX_PERMITS_PER_REPORT, 1 + sizeBytes / BYTES_PER_PERMIT);
+    reportPermits.acquireUninterruptibly(permitCount);
     reportPool.execute(
         () -> {
           try {
             task.run();
           } finally {
-            reportPermits.release();
+            reportPermits.release(permitCount);
           }
         });
   }

@@ -8,20 +8,23 @@ import java.util.function.LongSupplier;
  *
  * @param elapsedMillis a monotonic clock, for rate limits and batch timing
  * @param unixMillis the time to display on receipts; no decision depends on it
- * @param reportExecutor stores complete reports; it may block to slow an upload down
  * @param batchExecutor writes batches, one at a time; it must not wait for {@code reportExecutor}
  * @param fetchSlotCount the limit of each {@link FetchScheduler}
  */
 public record IngestEnvironment(
     LongSupplier elapsedMillis,
     LongSupplier unixMillis,
-    Executor reportExecutor,
+    ReportExecutor reportExecutor,
     Executor batchExecutor,
     int fetchSlotCount) {
   /** Does all work on the calling thread, so that a run is deterministic and needs no wake-ups. */
   public static IngestEnvironment createSynchronous(
       LongSupplier elapsedMillis, LongSupplier unixMillis) {
     return new IngestEnvironment(
-        elapsedMillis, unixMillis, Runnable::run, Runnable::run, Integer.MAX_VALUE);
+        elapsedMillis,
+        unixMillis,
+        (sizeBytes, task) -> task.run(),
+        Runnable::run,
+        Integer.MAX_VALUE);
   }
 }

@@ -4,7 +4,6 @@ import ember.core.range.RangeSet;
 import ember.core.report.VerifiedManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Stores complete reports on the report executor, and queues them for a batch. Thread-safe. */
@@ -12,10 +11,10 @@ final class ReportSaver {
   private final Assemblies assemblies;
   private final IngestStore store;
   private final BatchWriter batchWriter;
-  private final Executor executor;
+  private final ReportExecutor executor;
 
   ReportSaver(
-      Assemblies assemblies, IngestStore store, BatchWriter batchWriter, Executor executor) {
+      Assemblies assemblies, IngestStore store, BatchWriter batchWriter, ReportExecutor executor) {
     this.assemblies = assemblies;
     this.store = store;
     this.batchWriter = batchWriter;
@@ -38,7 +37,7 @@ final class ReportSaver {
         upload.close();
         return false;
       }
-      executor.execute(() -> runSave(assembly, upload));
+      submitSave(assembly, upload);
       return true;
     }
     try {
@@ -60,8 +59,13 @@ final class ReportSaver {
     if (!assembly.isWholeReport(assembly.partialChunks) || !assemblies.beginSave(assembly, visit)) {
       return false;
     }
-    executor.execute(() -> runSave(assembly, null));
+    submitSave(assembly, null);
     return true;
+  }
+
+  private void submitSave(Assembly assembly, IngestStore.@Nullable Upload upload) {
+    executor.submitTask(
+        assembly.manifest.getSummary().sizeBytes(), () -> runSave(assembly, upload));
   }
 
   private void runSave(Assembly assembly, IngestStore.@Nullable Upload upload) {

@@ -21,18 +21,11 @@ import org.slf4j.LoggerFactory;
 final class SpooledUpload implements IngestStore.Upload {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpooledUpload.class);
 
-  /**
-   * Uploads that start together also end together. Without early syncs the disk would idle until
-   * then, and every receipt would wait for all their bytes.
-   */
-  private static final int CHUNKS_PER_PREPARATION = 256;
-
   private final VerifiedManifest manifest;
   private final ChunkVerifier verifier;
   private final Spool.ScratchFile scratch;
   private final ObjectStore store;
   private final Partials partials;
-  private int writtenChunkCount;
 
   SpooledUpload(
       VerifiedManifest manifest,
@@ -60,9 +53,6 @@ final class SpooledUpload implements IngestStore.Upload {
     try {
       long offsetBytes = (long) firstIndex * ChunkLayout.CHUNK_BYTES;
       scratch.getFile().write(offsetBytes, chunk.data().asReadOnlyByteBuffer());
-      if (++writtenChunkCount % CHUNKS_PER_PREPARATION == 0) {
-        store.prepareFile(scratch.getFile());
-      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -45,11 +45,6 @@ public final class DirectoryStore implements ObjectStore {
     disk.syncDirectory(directory);
   }
 
-  @Override
-  public void prepareFile(DiskFile spoolFile) throws IOException {
-    spoolFile.sync();
-  }
-
   /** Syncs every level once, since a killed process may have created one without syncing it. */
   private void createDirectories(Path directory) throws IOException {
     if (!durableDirectories.contains(directory)) {

@@ -1,7 +1,6 @@
 package ember.server.store;
 
 import com.google.protobuf.ByteString;
-import ember.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,9 +32,6 @@ public interface ObjectStore {
 
   /** Stores the content of a file from the {@link Spool}. The file may be gone afterwards. */
   void putFile(String key, Path spoolFile) throws IOException;
-
-  /** Does early what {@link #putFile} would do for the bytes written to a spool file so far. */
-  default void prepareFile(DiskFile spoolFile) throws IOException {}
 
   /** Returns once every write that has returned would survive a power loss on all machines. */
   void syncWrites() throws IOException;
