@@ -43,7 +43,8 @@ final class ServerThreads {
         System::currentTimeMillis,
         options.isSynchronous() ? (sizeBytes, task) -> task.run() : this::submitReportTask,
         createSerialExecutor("ember-batch"),
-        FETCH_SLOT_COUNT);
+        FETCH_SLOT_COUNT,
+        /* tagsFirstSpends= */ true);
   }
 
   Executor createSerialExecutor(String threadName) {

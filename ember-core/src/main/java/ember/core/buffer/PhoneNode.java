@@ -22,6 +22,7 @@ import ember.core.routing.BufferView;
 import ember.core.routing.HeldReport;
 import ember.core.routing.PhoneRole;
 import ember.core.routing.RoutingPolicy;
+import ember.core.routing.ServerChunks;
 import ember.core.token.TokenTags;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -147,11 +148,17 @@ public final class PhoneNode {
       BufferEntry entry = partials.get(i);
       long idleMillis = buffer.getElapsedMillis() - entry.progressMillis;
       if (policy.shouldDiscardPartial(buffer.getRole(), idleMillis, entry.isUploaded)
-          && !buffer.getFetchedIds().contains(entry.getId())) {
+          && !buffer.getFetchedIds().contains(entry.getId())
+          && !completesReportAtServer(entry)) {
         parts.store().discardPartial(entry.getId());
         buffer.removeEntry(entry);
       }
     }
+  }
+
+  private boolean completesReportAtServer(BufferEntry partial) {
+    ServerChunks serverChunks = policy.getServerChunks();
+    return !partial.isUploaded && serverChunks != null && serverChunks.isCompletedBy(partial);
   }
 
   private void savePolicyState() {

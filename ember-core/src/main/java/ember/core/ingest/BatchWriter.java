@@ -90,7 +90,9 @@ final class BatchWriter {
     List<VerifiedManifest> manifests = new ArrayList<>();
     for (Assembly assembly : draft.reports()) {
       manifests.add(assembly.manifest);
-      spentTags.addReport(assembly);
+      if (!assembly.isConflicting) {
+        spentTags.addReport(assembly.manifest.getSummary(), assembly.manifest::getTokenTags);
+      }
     }
     List<ByteString> tags = new ArrayList<>(draft.tags());
     tags.addAll(spentTags.drainTags(ReceiptFormat.MAX_CONFLICT_TAGS - tags.size()));
@@ -114,7 +116,7 @@ final class BatchWriter {
 
   /** Serves a durable batch from now on, and deletes the partials that it makes redundant. */
   void publishRecord(BatchRecord record, boolean appliesCharges) {
-    if (!record.getDoubleSpendTags().isEmpty()) {
+    if (environment.tagsFirstSpends() && !record.getDoubleSpendTags().isEmpty()) {
       spentTags.enableTagging();
     }
     List<Assembly> ended = assemblies.addRecord(record, appliesCharges);

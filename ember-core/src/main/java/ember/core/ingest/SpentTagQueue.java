@@ -3,12 +3,14 @@ package ember.core.ingest;
 import com.google.protobuf.ByteString;
 import ember.core.network.ReportKind;
 import ember.core.receipt.ReceiptFormat;
+import ember.core.report.ReportSummary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Queues the tags of the tokens that paid for receipted reports, so that phones recognize a second
@@ -37,20 +39,19 @@ final class SpentTagQueue {
   }
 
   /** Call it only for a report of the batch being signed, so that no tag precedes its receipt. */
-  void addReport(Assembly report) {
+  void addReport(ReportSummary report, Supplier<List<ByteString>> tokenTags) {
     long nowMillis = elapsedMillis.getAsLong();
     if (nowMillis >= dayEndMillis) {
       dayEndMillis = nowMillis + DAY_MILLIS;
       dailyTagCount = 0;
     }
-    int tokenCount = report.manifest.getSummary().tokenFingerprints().size();
+    int tokenCount = report.tokenFingerprints().size();
     // A preview would use as much of the limit as a token of a hundred times its face value.
     if (isEnabled
-        && !report.isConflicting
-        && report.manifest.getSummary().kind() != ReportKind.PREVIEW
+        && report.kind() != ReportKind.PREVIEW
         && dailyTagCount + tokenCount <= MAX_DAILY_TAG_COUNT) {
       dailyTagCount += tokenCount;
-      tags.addAll(report.manifest.getTokenTags());
+      tags.addAll(tokenTags.get());
     }
   }
 

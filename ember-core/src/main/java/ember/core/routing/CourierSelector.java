@@ -35,23 +35,36 @@ final class CourierSelector implements Selector {
     return buffer.getCapacityBytes() > AMPLE_MEETING_COUNT * links.getUsualCapacityBytes();
   }
 
+  private boolean hasSpareSpace() {
+    return isLinkLimited() || buffer.getIntakeRoomBytes() >= buffer.getCapacityBytes() / 2;
+  }
+
+  /**
+   * With spare space, a slow link is used to start what a usual link would carry, which the server
+   * assembles. Small reports would finish on it, but the attacker chooses the size of junk.
+   */
+  private boolean isLinkRejected(MeetingView meeting) {
+    return links.isUnusuallySlow(meeting) && !(settings.usesSlowLinks && hasSpareSpace());
+  }
+
   @Override
   public @Nullable Candidate selectCandidate(List<Candidate> candidates, MeetingView meeting) {
     conflicts.observeBuffer();
-    if (!settings.usesSlowLinks && !isLinkLimited() && links.isUnusuallySlow(meeting)) {
+    if (isLinkRejected(meeting)) {
       return null;
     }
     long roomBytes = buffer.getIntakeRoomBytes();
-    double capacityBytes = links.estimateCapacityBytes(meeting);
+    double capacityBytes = links.getUsualCapacityBytes();
     double fitBytes = settings.fitFactor * capacityBytes;
     double safeBytes = settings.safeCapacityFraction * capacityBytes - meeting.getReceivedBytes();
-    boolean skipsServerChunks = isLinkLimited();
+    // Hostile phones can start junk at the server, so the preference must gain more than that.
+    boolean prefersServerPartials = isLinkLimited();
     Candidate started = null;
     Candidate fitting = null;
     Candidate smallest = null;
     int fittingCount = 0;
     for (Candidate offered : candidates) {
-      Candidate candidate = skipsServerChunks ? excludeServerChunks(offered) : offered;
+      Candidate candidate = excludeServerChunks(offered);
       if (candidate == null || candidate.requiredBytes() > roomBytes) {
         continue;
       }
@@ -59,7 +72,8 @@ final class CourierSelector implements Selector {
       if (candidate.requiredBytes() > fitBytes) {
         continue;
       }
-      if (candidate.partial() != null || candidate.requiredBytes() < offered.requiredBytes()) {
+      if (candidate.partial() != null
+          || (prefersServerPartials && candidate.requiredBytes() < offered.requiredBytes())) {
         started = selectSmaller(started, candidate);
       } else if (fittingCount++ < settings.lookahead
           && (fitting == null || isBetterOpening(candidate, fitting, safeBytes))) {
@@ -105,13 +119,9 @@ final class CourierSelector implements Selector {
     return !settings.refusesConflicted || conflicts.tryAdmitReport();
   }
 
-  /** Only the first transfer is cancelled: it alone was selected before the rate was known. */
   @Override
   public boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting) {
-    return settings.cancelsOnSlowLink
-        && meeting.getStartedTransferCount() == 1
-        && links.isUnusuallySlow(meeting)
-        && remainingBytes > settings.fitFactor * links.estimateCapacityBytes(meeting);
+    return settings.cancelsOnSlowLink && isLinkRejected(meeting);
   }
 
   /**
@@ -119,14 +129,10 @@ final class CourierSelector implements Selector {
    */
   @Override
   public boolean shouldDiscardPartial(long idleMillis, boolean isUploaded) {
-    if (isUploaded && isLinkLimited() && settings.skipsServerChunks) {
+    if (isUploaded && settings.skipsServerChunks) {
       return true;
     }
-    boolean isSpaceShort =
-        settings.discardsPartials
-            && links.isKnown()
-            && !isLinkLimited()
-            && buffer.getIntakeRoomBytes() < buffer.getCapacityBytes() / 2;
+    boolean isSpaceShort = settings.discardsPartials && links.isKnown() && !hasSpareSpace();
     return idleMillis > PARTIAL_IDLE_MILLIS && (isUploaded || isSpaceShort);
   }
 }

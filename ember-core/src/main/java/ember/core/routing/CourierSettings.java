@@ -8,12 +8,8 @@ public final class CourierSettings {
   /** A report fits a link if its missing bytes are at most this multiple of the link's capacity. */
   public double fitFactor = 0.7;
 
-  /**
-   * Whether a courier takes small reports on a slow link although its buffer will fill. It reaches
-   * about 4% more reporters, but is off because it costs a point of score and favours small reports
-   * (journal/routing.md). Turn it on where the number of reporters matters most.
-   */
-  public boolean usesSlowLinks = false;
+  /** Whether a courier with spare space starts reports on a link far slower than usual. */
+  public boolean usesSlowLinks = true;
 
   /** Whether a courier skips the chunks that the server already holds. */
   public boolean skipsServerChunks = true;
@@ -33,6 +29,6 @@ public final class CourierSettings {
   /** Whether a courier whose buffer fills refuses reports with a tagged token. */
   public boolean refusesConflicted = true;
 
-  /** Whether the first transfer is cancelled on a link far slower than usual. */
+  /** Whether a courier without spare space cancels a transfer on such a link. */
   public boolean cancelsOnSlowLink = true;
 }

@@ -52,11 +52,6 @@ final class LinkHistory {
     return sampleCount >= MIN_SAMPLE_COUNT;
   }
 
-  /** Returns the capacity of {@code meeting}, or the usual one unless it has proved slow. */
-  double estimateCapacityBytes(MeetingView meeting) {
-    return isUnusuallySlow(meeting) ? computeCapacityBytes(meeting) : usualCapacityBytes;
-  }
-
   boolean isUnusuallySlow(MeetingView meeting) {
     return isKnown()
         && countTransferMillis(meeting) >= MIN_MEASURED_MILLIS

@@ -1,5 +1,6 @@
 package ember.core.routing;
 
+import ember.core.chunk.ChunkLayout;
 import ember.core.range.RangeSet;
 import ember.core.report.ReportId;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -29,6 +30,15 @@ public final class ServerChunks {
   /** Forgets everything, since a restored server may hold less than it did. */
   public void clearChunks() {
     chunksByReport.clear();
+  }
+
+  /** Returns whether the server lacks no chunk of {@code partial}'s report but those it holds. */
+  public boolean isCompletedBy(HeldReport partial) {
+    RangeSet chunks = findChunks(partial.getSummary().id());
+    return chunks != null
+        && chunks
+            .union(partial.getChunks())
+            .equals(ChunkLayout.getAllChunks(partial.getSummary().sizeBytes()));
   }
 
   @Nullable RangeSet findChunks(ReportId reportId) {

@@ -61,6 +61,33 @@ class CourierIntakeTest {
   }
 
   @Test
+  void startsLargeReportOnSlowLinkOnlyWithSpareSpace() {
+    courier.recordLinkHistory(WIFI_BYTES_PER_SECOND);
+    MeetingView slowMeeting = courier.createMeasuredMeeting(BLUETOOTH_BYTES_PER_SECOND);
+    Candidate large = courier.createCandidate(15 * MB, Tier.ORDINARY);
+    List<Candidate> candidates = List.of(large, courier.createCandidate(MB, Tier.ORDINARY));
+
+    assertThat(courier.policy.selectCandidate(candidates, slowMeeting)).isEqualTo(large);
+    assertThat(courier.policy.shouldCancelTransfer(14 * MB, slowMeeting)).isFalse();
+
+    courier.roomBytes = 100 * MB;
+    assertThat(courier.policy.selectCandidate(candidates, slowMeeting)).isNull();
+    assertThat(courier.policy.shouldCancelTransfer(14 * MB, slowMeeting)).isTrue();
+  }
+
+  @Test
+  void skipsServerChunksWithoutPreferenceWhereSpaceIsTheLimit() {
+    courier.recordLinkHistory(WIFI_BYTES_PER_SECOND);
+    Candidate first = courier.createCandidate(10 * MB, Tier.ORDINARY);
+    Candidate started = courier.createCandidate(500 * 16_384, Tier.ORDINARY);
+    requireNonNull(courier.policy.getServerChunks())
+        .addChunks(started.offer().reportId(), RangeSet.of(0, 400));
+
+    assertThat(selectCandidate(first, started)).isEqualTo(first);
+    assertThat(selectCandidate(started).missingChunks()).isEqualTo(RangeSet.of(400, 500));
+  }
+
+  @Test
   void keepsPartialsForTheServerUnlessTheyDisplaceCompleteReports() {
     courier.roomBytes = 10 * MB;
     courier.recordLinkHistory(BLUETOOTH_BYTES_PER_SECOND);

@@ -32,6 +32,9 @@ final class EmberVariants {
         });
     variants.addVariant("server-chunks", settings -> settings.courier.skipsServerChunks = false);
     variants.addVariant("discard", settings -> settings.courier.discardsPartials = false);
+    variants.addVariant("spare-slow-links", settings -> settings.courier.usesSlowLinks = false);
+    // The server of this variant differs, and not its phones.
+    variants.factories.put(Policies.NO_SPENT_TAGS_NAME, PriorityPolicy.FACTORY);
     variants.addVariant("tag-refusal", settings -> settings.courier.refusesConflicted = false);
     variants.addVariant("withholding", settings -> settings.withholdsCargo = false);
     variants.addVariant("lookahead", settings -> settings.courier.safeCapacityFraction = 0);

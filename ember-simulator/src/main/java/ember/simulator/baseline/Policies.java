@@ -12,6 +12,10 @@ import java.util.stream.Stream;
 /** The routing policies that a run can select by name. */
 public final class Policies {
   public static final String DEFAULT_NAME = "ember";
+
+  /** The ember policy with a server that tags a token only at its second spend. */
+  public static final String NO_SPENT_TAGS_NAME = "ember-no-spent-tags";
+
   private static final String EVICTING_NAME = "epidemic-evict";
   private static final Map<String, RoutingPolicy.Factory> FACTORIES = createFactories();
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import ember.core.ingest.Ingest;
 import ember.core.ingest.IngestEnvironment;
 import ember.core.meeting.Endpoint;
+import ember.simulator.baseline.Policies;
 import ember.simulator.checker.SavedChecker;
 import ember.simulator.model.ModelIngestStore;
 import ember.simulator.radio.LinkSettings;
@@ -123,7 +124,10 @@ final class SimulatedServer extends SimulatedNode {
             world.network,
             world.network.createBatchSigner(),
             random.nextLong(),
-            IngestEnvironment.createSynchronous(clock::getMillis, clock::getMillis));
+            IngestEnvironment.createSynchronous(
+                clock::getMillis,
+                clock::getMillis,
+                !world.options.policyName.equals(Policies.NO_SPENT_TAGS_NAME)));
     store.loadIndex(ingest);
   }
 
