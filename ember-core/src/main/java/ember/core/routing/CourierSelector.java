@@ -18,14 +18,20 @@ final class CourierSelector implements Selector {
   private final CourierSettings settings;
   private final BufferView buffer;
   private final LinkHistory links;
+  private final SlowLinkRules slowLinks;
   private final ServerChunks serverChunks;
   private final ConflictAdmission conflicts;
 
   CourierSelector(
-      CourierSettings settings, BufferView buffer, LinkHistory links, ServerChunks serverChunks) {
+      CourierSettings settings,
+      BufferView buffer,
+      LinkHistory links,
+      SlowLinkRules slowLinks,
+      ServerChunks serverChunks) {
     this.settings = settings;
     this.buffer = buffer;
     this.links = links;
+    this.slowLinks = slowLinks;
     this.serverChunks = serverChunks;
     this.conflicts = new ConflictAdmission(buffer);
   }
@@ -55,7 +61,7 @@ final class CourierSelector implements Selector {
     }
     long roomBytes = buffer.getIntakeRoomBytes();
     double capacityBytes = links.getUsualCapacityBytes();
-    double fitBytes = settings.fitFactor * capacityBytes;
+    double fitBytes = slowLinks.computeFitBytes(settings.fitFactor * capacityBytes);
     double safeBytes = settings.safeCapacityFraction * capacityBytes - meeting.getReceivedBytes();
     // Hostile phones can start junk at the server, so the preference must gain more than that.
     boolean prefersServerPartials = isLinkLimited();
@@ -72,8 +78,10 @@ final class CourierSelector implements Selector {
       if (candidate.requiredBytes() > fitBytes) {
         continue;
       }
-      if (candidate.partial() != null
-          || (prefersServerPartials && candidate.requiredBytes() < offered.requiredBytes())) {
+      boolean isStarted =
+          candidate.partial() != null
+              || (prefersServerPartials && candidate.requiredBytes() < offered.requiredBytes());
+      if (isStarted && slowLinks.isWorthFinishing(candidate)) {
         started = selectSmaller(started, candidate);
       } else if (fittingCount++ < settings.lookahead
           && (fitting == null || isBetterOpening(candidate, fitting, safeBytes))) {

@@ -27,6 +27,7 @@ final class CoverSelector {
 
   private final EmberSettings settings;
   private final BufferView buffer;
+  private final SlowLinkRules slowLinks;
   private final Random random;
   private double creditBytes;
 
@@ -35,9 +36,10 @@ final class CoverSelector {
 
   private long pendingUntilMillis;
 
-  CoverSelector(EmberSettings settings, BufferView buffer, Random random) {
+  CoverSelector(EmberSettings settings, BufferView buffer, SlowLinkRules slowLinks, Random random) {
     this.settings = settings;
     this.buffer = buffer;
+    this.slowLinks = slowLinks;
     this.random = random;
   }
 
@@ -52,8 +54,11 @@ final class CoverSelector {
     if (tier == Tier.ORDINARY) {
       return STATE_ORDINARY;
     }
+    if (drawsBySize()) {
+      return drawState(slowLinks.computeCoverProbability(offer.sizeBytes()));
+    }
     if (offer.kind() == ReportKind.URGENT) {
-      return random.nextDouble() < settings.urgentCoverProbability ? STATE_COVER : STATE_ORDINARY;
+      return drawState(settings.urgentCoverProbability);
     }
     double unitBytes = UNIT_SHARE * buffer.getCapacityBytes();
     long nowMillis = buffer.getElapsedMillis();
@@ -65,8 +70,16 @@ final class CoverSelector {
     if (tier == Tier.SCARCE && buffer.getRole() == PhoneRole.RELAY) {
       pendingBytes += (double) offer.sizeBytes();
     }
-    double probability = Math.min(MAX_PROBABILITY, creditBytes / unitBytes);
-    return random.nextDouble() < probability ? STATE_COVER : STATE_ORDINARY;
+    return drawState(Math.min(MAX_PROBABILITY, creditBytes / unitBytes));
+  }
+
+  /** On slow links nearly all scarce reports that arrive whole are junk, so they earn no credit. */
+  private boolean drawsBySize() {
+    return buffer.getRole() == PhoneRole.RELAY && slowLinks.hasSlowSamples();
+  }
+
+  private int drawState(double coverProbability) {
+    return random.nextDouble() < coverProbability ? STATE_COVER : STATE_ORDINARY;
   }
 
   /** Only a complete report spends credit, so transfers that never end cannot use it up. */
@@ -77,7 +90,7 @@ final class CoverSelector {
     double sizeBytes = (double) report.getSummary().sizeBytes();
     if (report.isOwn()) {
       creditBytes += buffer.getRole() == PhoneRole.COURIER ? sizeBytes : 0;
-    } else if (isOwnOrCover(report)) {
+    } else if (isOwnOrCover(report) && !drawsBySize()) {
       creditBytes -= sizeBytes;
     }
   }

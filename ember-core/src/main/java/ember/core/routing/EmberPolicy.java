@@ -32,11 +32,12 @@ public final class EmberPolicy implements RoutingPolicy {
 
   EmberPolicy(EmberSettings settings, BufferView buffer, Random random, ByteString savedState) {
     ranking = new OfferRanking(settings, buffer, links, random);
-    cover = new CoverSelector(settings, buffer, random);
+    SlowLinkRules slowLinks = new SlowLinkRules(settings.slowLink, buffer, links);
+    cover = new CoverSelector(settings, buffer, slowLinks, random);
     allowance = new IntakeAllowance(settings, buffer, links, random);
     if (buffer.getRole() == PhoneRole.COURIER) {
       ServerChunks chunks = new ServerChunks();
-      selector = new CourierSelector(settings.courier, buffer, links, chunks);
+      selector = new CourierSelector(settings.courier, buffer, links, slowLinks, chunks);
       serverChunks = settings.courier.skipsServerChunks ? chunks : null;
     } else {
       selector = new RelaySelector(settings, buffer, links, allowance);

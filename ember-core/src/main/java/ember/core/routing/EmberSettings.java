@@ -8,6 +8,8 @@ package ember.core.routing;
 public final class EmberSettings {
   public final CourierSettings courier = new CourierSettings();
 
+  public final SlowLinkSettings slowLink = new SlowLinkSettings();
+
   /** The allowance of an empty relay for promoted reports, as a share. */
   public double promotedShare = 0.09;
 

@@ -27,6 +27,7 @@ final class IntakeAllowance {
   private final EmberSettings settings;
   private final BufferView buffer;
   private final LinkHistory links;
+  private final SlowLinkRules slowLinks;
   private final Random random;
   private final DecayingSum spentBytes;
   private final DecayingSum freedBytes = new DecayingSum(MEMORY_DAYS * DAY_MILLIS);
@@ -38,6 +39,7 @@ final class IntakeAllowance {
     this.settings = settings;
     this.buffer = buffer;
     this.links = links;
+    this.slowLinks = new SlowLinkRules(settings.slowLink, buffer, links);
     this.random = random;
     this.spentBytes = new DecayingSum(settings.refillMinutes * TimeUnit.MINUTES.toMillis(1));
   }
@@ -70,7 +72,10 @@ final class IntakeAllowance {
     double linkRatio = Math.min(1, linkShare / FAST_LINK_SHARE);
     double share = linkRatio * linkRatio * computeOpenShare(freeShare, linkRatio * linkRatio);
     if (tier != Tier.ORDINARY || isInTrial()) {
-      share += Math.min(linkShare, computePromotedShare(freeShare));
+      share +=
+          slowLinks.isActive()
+              ? slowLinks.computePromotedShare(freeShare)
+              : Math.min(linkShare, computePromotedShare(freeShare));
     }
     if (tier == Tier.SCARCE) {
       share = Math.max(share, Math.min(linkShare, computeScarceShare(freeShare)));

@@ -41,11 +41,16 @@ final class LinkHistory {
   private long reconnectDeadlineMillis;
   private long earlierTransferMillis;
   private long earlierTransferBytes;
-  private double usualCapacityBytes = UNKNOWN_CAPACITY;
+  private double sampledCapacityBytes = UNKNOWN_CAPACITY;
 
   /** Returns the upper quartile of recent capacities, which 5% of peers cannot move. */
   double getUsualCapacityBytes() {
-    return usualCapacityBytes;
+    return isKnown() ? sampledCapacityBytes : UNKNOWN_CAPACITY;
+  }
+
+  /** As {@link #getUsualCapacityBytes}, from the first sample on. Of few samples, the largest. */
+  double getSampledCapacityBytes() {
+    return sampledCapacityBytes;
   }
 
   boolean isKnown() {
@@ -55,7 +60,7 @@ final class LinkHistory {
   boolean isUnusuallySlow(MeetingView meeting) {
     return isKnown()
         && countTransferMillis(meeting) >= MIN_MEASURED_MILLIS
-        && computeCapacityBytes(meeting) < SLOW_LINK_FRACTION * usualCapacityBytes;
+        && computeCapacityBytes(meeting) < SLOW_LINK_FRACTION * sampledCapacityBytes;
   }
 
   private double computeCapacityBytes(MeetingView meeting) {
@@ -96,11 +101,9 @@ final class LinkHistory {
       System.arraycopy(samples, 1, samples, 0, --sampleCount);
     }
     samples[sampleCount++] = capacityBytes;
-    if (isKnown()) {
-      float[] sorted = Arrays.copyOf(samples, sampleCount);
-      Arrays.sort(sorted);
-      usualCapacityBytes = sorted[sampleCount * 3 / 4];
-    }
+    float[] sorted = Arrays.copyOf(samples, sampleCount);
+    Arrays.sort(sorted);
+    sampledCapacityBytes = sorted[sampleCount * 3 / 4];
   }
 
   void writeState(ByteBuffer output) {

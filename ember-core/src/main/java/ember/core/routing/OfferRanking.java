@@ -28,6 +28,7 @@ final class OfferRanking {
   private final EmberSettings settings;
   private final BufferView buffer;
   private final LinkHistory links;
+  private final SlowLinkRules slowLinks;
   private final Random random;
 
   /** The size of the largest report that the latest ranking marked as scarce. */
@@ -37,6 +38,7 @@ final class OfferRanking {
     this.settings = settings;
     this.buffer = buffer;
     this.links = links;
+    this.slowLinks = new SlowLinkRules(settings.slowLink, buffer, links);
     this.random = random;
   }
 
@@ -133,7 +135,8 @@ final class OfferRanking {
   /** Orders by conflict, then fit to the usual link, then tier. */
   private int getGroup(HeldReport report, Tier tier) {
     boolean isOversized =
-        report.getSummary().priceBytes() > settings.fitFactor * links.getUsualCapacityBytes();
+        report.getSummary().priceBytes()
+            > slowLinks.computeFitBytes(settings.fitFactor * links.getUsualCapacityBytes());
     return (report.isConflicted() ? 8 : 0)
         + (isOversized ? 4 : 0)
         + (Tier.SCARCE.getHint() - tier.getHint());
@@ -141,17 +144,20 @@ final class OfferRanking {
 
   /**
    * A peer takes about the same bytes whichever promoted report leads, so each leads in proportion
-   * to its size; otherwise small junk would gain. Ordinary reports go newest first: junk has fewer
-   * copies than evidence, so it waits longer for its receipt.
+   * to its size; otherwise small junk would gain. On slow links the smallest leads, since it is the
+   * likeliest to arrive whole. Ordinary reports go newest first: junk has fewer copies than
+   * evidence, so it waits longer for its receipt.
    */
   private double computeCost(HeldReport report, Tier tier, long ageMillis) {
     double sizeBytes = (double) report.getSummary().sizeBytes();
     return switch (tier) {
       case SCARCE -> sizeBytes;
       case PROMOTED ->
-          Math.abs(StrictMath.log(1 - random.nextDouble()))
-              * (1 + report.getHandoverCount())
-              / sizeBytes;
+          slowLinks.offersSmallestFirst()
+              ? sizeBytes
+              : Math.abs(StrictMath.log(1 - random.nextDouble()))
+                  * (1 + report.getHandoverCount())
+                  / sizeBytes;
       case ORDINARY ->
           report.getHandoverCount() + ageMillis / DAY_MILLIS / settings.daysPerHandover;
     };

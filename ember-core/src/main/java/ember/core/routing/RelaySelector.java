@@ -15,6 +15,7 @@ final class RelaySelector implements Selector {
   private final EmberSettings settings;
   private final BufferView buffer;
   private final LinkHistory links;
+  private final SlowLinkRules slowLinks;
   private final IntakeAllowance allowance;
 
   RelaySelector(
@@ -22,6 +23,7 @@ final class RelaySelector implements Selector {
     this.settings = settings;
     this.buffer = buffer;
     this.links = links;
+    this.slowLinks = new SlowLinkRules(settings.slowLink, buffer, links);
     this.allowance = allowance;
   }
 
@@ -51,7 +53,7 @@ final class RelaySelector implements Selector {
       return null;
     }
     long roomBytes = buffer.getIntakeRoomBytes();
-    double fitBytes = settings.fitFactor * links.getUsualCapacityBytes();
+    double fitBytes = slowLinks.computeFitBytes(settings.fitFactor * links.getUsualCapacityBytes());
     Candidate best = null;
     int bestRank = Integer.MAX_VALUE;
     for (Candidate candidate : candidates) {
