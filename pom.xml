@@ -37,6 +37,11 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- Public test vectors. Tests that read them are skipped when the directory is absent. -->
     <ember.vectors>${maven.multiModuleProjectDirectory}/../shared/data</ember.vectors>
+    <!--
+      Jazzer's agent takes about 10 s to start in each module and slows the other tests. Without it,
+      fuzz tests still replay their seeds. .ci/run and the fuzzing profile turn it on.
+    -->
+    <jazzer.hooks>false</jazzer.hooks>
     <!-- Modules that an Android app embeds set this to false. -->
     <android.check.skip>true</android.check.skip>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
@@ -228,12 +233,15 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.3</version>
           <configuration>
+            <!-- The full flood needs more than the default heap of a small machine. -->
+            <argLine>-Xmx2g -XX:+UseSerialGC</argLine>
             <!-- The default pattern Test* also matches TestbedIT, which needs the packaged jar. -->
             <includes>
               <include>**/*Test.java</include>
             </includes>
             <systemPropertyVariables>
               <ember.vectors>${ember.vectors}</ember.vectors>
+              <jazzer.hooks>${jazzer.hooks}</jazzer.hooks>
             </systemPropertyVariables>
             <properties>
               <configurationParameters>
@@ -271,6 +279,17 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>fuzzing</id>
+      <activation>
+        <property>
+          <name>env.JAZZER_FUZZ</name>
+        </property>
+      </activation>
+      <properties>
+        <jazzer.hooks>true</jazzer.hooks>
+      </properties>
+    </profile>
     <!-- The formatter, linter, null checker and Android API check. -Dquick builds without them. -->
     <profile>
       <id>checks</id>

@@ -36,15 +36,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The full flood needs more than the default heap of a small machine. -->
-          <argLine>-Xmx2g</argLine>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

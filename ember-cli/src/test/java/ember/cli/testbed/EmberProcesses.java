@@ -18,7 +18,7 @@ public final class EmberProcesses implements AutoCloseable {
   public ProcessBuilder buildCommand(Object... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-XX:TieredStopAtLevel=1", "-jar", System.getProperty("ember.jar")));
+    command.addAll(List.of("-XX:+UseSerialGC", "-jar", System.getProperty("ember.jar")));
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
   }
