@@ -1,6 +1,7 @@
 package ember.cli.phone;
 
 import ember.link.HostPort;
+import ember.link.LinkWarmUp;
 import ember.link.TcpListener;
 import ember.phone.MeetingListener;
 import ember.phone.MeetingResult;
@@ -57,6 +58,7 @@ final class StartCommand extends OpenPhoneCommand {
     if (getHostCommand() != null) {
       throw new IOException("the phone in " + directory.path + " is already running");
     }
+    LinkWarmUp.initializeLibraries();
     String defaultAddress = isDiscovering ? "0.0.0.0:0" : "127.0.0.1:7401";
     HostPort address = HostPort.parse(listen != null ? listen : defaultAddress);
     try (TcpListener listener = registerResource(TcpListener.bindForPhone(address));
