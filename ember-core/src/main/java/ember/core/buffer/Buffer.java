@@ -13,14 +13,11 @@ import ember.core.routing.PhoneRole;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +50,7 @@ final class Buffer implements BufferView {
   private final ReceiptStore receiptStore;
   private final HeldRequests requests;
   private final LongSupplier elapsedMillis;
-  private final Map<ReportId, BufferEntry> entries = new Object2ObjectOpenHashMap<>();
-  private final Set<BufferEntry> fullReports = new ObjectLinkedOpenHashSet<>();
+  private final EntryIndex entries = new EntryIndex();
   private final List<BufferEntry> partials = new ArrayList<>(0);
 
   /** The relayed report that each token pays for. Own reports are never refused, so never here. */
@@ -82,11 +78,15 @@ final class Buffer implements BufferView {
   }
 
   @Nullable BufferEntry findEntry(ReportId reportId) {
-    return entries.get(reportId);
+    return entries.findEntry(reportId);
   }
 
   Collection<BufferEntry> getEntries() {
-    return entries.values();
+    return entries.getEntries();
+  }
+
+  List<ReportId> listCompleteIds() {
+    return entries.listCompleteIds();
   }
 
   /** Returns the entries that were never accepted. */
@@ -96,18 +96,13 @@ final class Buffer implements BufferView {
 
   BufferEntry addEntry(StoredReport report) {
     BufferEntry entry = new BufferEntry(report);
-    if (entries.put(entry.getId(), entry) != null) {
-      throw new IllegalStateException("report " + entry.getId() + " is already in the buffer");
-    }
+    entries.addEntry(entry);
     if (!entry.isOwn) {
       entry.isConflicted = isConflicted(entry.summary);
       LongList tokens = entry.summary.tokenFingerprints();
       for (int i = 0; i < tokens.size(); i++) {
         entriesByToken.put(tokens.getLong(i), entry);
       }
-    }
-    if (entry.summary.kind() != ReportKind.PREVIEW) {
-      fullReports.add(entry);
     }
     if (!entry.isAccepted) {
       partials.add(entry);
@@ -118,19 +113,21 @@ final class Buffer implements BufferView {
 
   void removeEntry(BufferEntry entry) {
     addCharge(entry, -1);
-    entries.remove(entry.getId());
-    fullReports.remove(entry);
+    entries.removeEntry(entry);
     partials.remove(entry);
     LongList tokens = entry.summary.tokenFingerprints();
     for (int i = 0; i < tokens.size(); i++) {
       entriesByToken.remove(tokens.getLong(i), entry);
     }
-    entry.isRemoved = true;
   }
 
   void setChunks(BufferEntry entry, RangeSet chunks) {
     addCharge(entry, -1);
+    boolean wasComplete = entry.isComplete();
     entry.setChunks(chunks);
+    if (entry.isComplete() != wasComplete) {
+      entries.updateCompleteness(entry);
+    }
     addCharge(entry, 1);
   }
 
@@ -213,7 +210,7 @@ final class Buffer implements BufferView {
     long excessBytes = getUsedBytes() + reservedBytes + sizeBytes - capacityBytes;
     if (excessBytes > 0) {
       // Own reports may exceed the limit, and must not keep out the receipts that delete them.
-      for (BufferEntry entry : entries.values()) {
+      for (BufferEntry entry : entries.getEntries()) {
         excessBytes -= entry.isOwn ? entry.getChargeBytes() : 0;
       }
     }
@@ -240,7 +237,7 @@ final class Buffer implements BufferView {
 
   @Override
   public Collection<HeldReport> getReports() {
-    return Collections.unmodifiableCollection(entries.values());
+    return Collections.unmodifiableCollection(entries.getEntries());
   }
 
   @Override
@@ -250,7 +247,7 @@ final class Buffer implements BufferView {
 
   @Override
   public Collection<HeldReport> getFullReports() {
-    return Collections.unmodifiableCollection(fullReports);
+    return Collections.unmodifiableCollection(entries.getFullReports());
   }
 
   @Override

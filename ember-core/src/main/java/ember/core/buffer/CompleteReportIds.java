@@ -2,8 +2,8 @@ package ember.core.buffer;
 
 import ember.core.reconciliation.ReportIdSet;
 import ember.core.report.ReportId;
+import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
 
 /** A live view of the complete reports in a buffer. */
 record CompleteReportIds(Buffer buffer, Random random) implements ReportIdSet {
@@ -19,12 +19,8 @@ record CompleteReportIds(Buffer buffer, Random random) implements ReportIdSet {
   }
 
   @Override
-  public void forEachId(Consumer<ReportId> consumer) {
-    for (BufferEntry entry : buffer.getEntries()) {
-      if (entry.isComplete()) {
-        consumer.accept(entry.getId());
-      }
-    }
+  public List<ReportId> listIds() {
+    return buffer.listCompleteIds();
   }
 
   @Override

@@ -11,6 +11,7 @@ import ember.core.routing.HeldReport;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Iterator;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Offers a phone's reports to another phone, in the policy's order. */
@@ -27,11 +28,20 @@ final class PhoneOfferSource implements OfferSource {
 
   @Override
   public @Nullable Offer pollOffer() {
+    return pollUnheldOffer(reportId -> false);
+  }
+
+  /** Builds no offer for a skipped report, of which there may be 100,000. */
+  @Override
+  public @Nullable Offer pollUnheldOffer(Predicate<ReportId> isHeldByPeer) {
     if (reports == null) {
       reports = parts.policy().rankOffers();
     }
     while (reports.hasNext()) {
       BufferEntry entry = (BufferEntry) reports.next();
+      if (entry.isComplete() && isHeldByPeer.test(entry.getId())) {
+        continue;
+      }
       RangeSet chunks = entry.getChunks().limitRanges(MeetingLimits.MAX_CHUNK_RANGES);
       if (!entry.isRemoved && !chunks.isEmpty()) {
         return entry.createOffer(parts.policy().computeHint(entry), chunks);

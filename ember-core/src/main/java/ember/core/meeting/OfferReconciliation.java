@@ -2,10 +2,12 @@ package ember.core.meeting;
 
 import ember.core.reconciliation.DifferenceEstimator;
 import ember.core.reconciliation.ElementHasher;
+import ember.core.reconciliation.HashedIds;
 import ember.core.reconciliation.IbltDecoder;
 import ember.core.reconciliation.RatelessIblt;
 import ember.core.reconciliation.ReportIdSet;
 import ember.core.reconciliation.SetDifference;
+import ember.core.report.ReportId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -15,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,18 +40,17 @@ final class OfferReconciliation {
   private sealed interface Role {}
 
   /** {@code receivedHashes} collects the peer's {@link Message.Difference} pages. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared, and never leaves this class.
-  private record Encoder(long key, long[] elements, IntSet receivedHashes) implements Role {}
+  private record Encoder(long key, HashedIds held, IntSet receivedHashes) implements Role {}
 
-  private record Decoder(IbltDecoder iblt, int estimatedSize) implements Role {}
+  private record Decoder(HashedIds held, IbltDecoder iblt, int estimatedSize) implements Role {}
 
   private final ReportIdSet heldIds;
   private final Deque<Message> outbox = new ArrayDeque<>(0);
   private @Nullable Role role;
-  private @Nullable ElementHasher hasher;
+  private boolean isStarted;
 
-  /** Once known, the short hashes of the held reports that the peer lacks. */
-  private @Nullable IntSet missingAtPeer;
+  /** Once known, the held reports that the peer lacks. */
+  private @Nullable Set<ReportId> missingAtPeer;
 
   private boolean isOverlapHigh;
   private boolean isSketchReceived;
@@ -66,7 +68,7 @@ final class OfferReconciliation {
 
   /** Looks at the later half of a page only, because senders rank their newest reports first. */
   void observePage(List<Offer> offers) {
-    if (hasher != null || heldIds.estimateSize() < MIN_SET_SIZE) {
+    if (isStarted || heldIds.estimateSize() < MIN_SET_SIZE) {
       return;
     }
     List<Offer> sample = offers.subList(offers.size() / 2, offers.size());
@@ -79,13 +81,14 @@ final class OfferReconciliation {
 
   /** Returns the message to send before a request for more offers, or null. */
   @Nullable Message pollSketch() {
-    if (!isOverlapHigh || hasher != null || isSketchReceived) {
+    if (!isOverlapHigh || isStarted || isSketchReceived) {
       return null;
     }
     long key = heldIds.generateKey();
-    hasher = new ElementHasher(key);
-    long[] elements = hasher.computeElements(heldIds);
-    role = new Encoder(key, elements, new IntOpenHashSet());
+    isStarted = true;
+    HashedIds held = new HashedIds(heldIds.listIds(), key);
+    long[] elements = held.getElements();
+    role = new Encoder(key, held, new IntOpenHashSet());
     requestedCellCount = Message.Sketch.CELL_COUNT;
     return new Message.Sketch(
         key,
@@ -98,12 +101,9 @@ final class OfferReconciliation {
     return role != null || !outbox.isEmpty();
   }
 
-  boolean isHeldByPeer(Offer offer) {
-    return missingAtPeer != null
-        && hasher != null
-        && offer.isComplete()
-        && !missingAtPeer.contains(
-            ElementHasher.getShortHash(hasher.computeElement(offer.reportId())));
+  /** Applies only to a report that is complete on this side. */
+  boolean isHeldByPeer(ReportId reportId) {
+    return missingAtPeer != null && !missingAtPeer.contains(reportId);
   }
 
   @Nullable Message pollMessage() {
@@ -128,7 +128,7 @@ final class OfferReconciliation {
 
   private void receiveSketch(Message.Sketch sketch) throws ProtocolViolationException {
     if (isSketchReceived
-        || (hasher != null && (role == null || requestCount > 0))
+        || (isStarted && (role == null || requestCount > 0))
         || sketch.counters().size() != DifferenceEstimator.COUNTER_COUNT
         || sketch.cells().size() != Message.Sketch.CELL_COUNT) {
       throw new ProtocolViolationException("unexpected or malformed sketch");
@@ -139,14 +139,15 @@ final class OfferReconciliation {
       role = encoder.key() == sketch.key() ? null : role;
       return;
     }
-    hasher = new ElementHasher(sketch.key());
-    long[] elements = hasher.computeElements(heldIds);
+    isStarted = true;
+    HashedIds held = new HashedIds(heldIds.listIds(), sketch.key());
+    long[] elements = held.getElements();
     int estimatedSize =
         DifferenceEstimator.estimateDifference(
             DifferenceEstimator.computeCounters(elements), sketch.counters());
     IbltDecoder iblt = new IbltDecoder(elements);
     iblt.extendCapacity(Message.Sketch.CELL_COUNT);
-    role = new Decoder(iblt, estimatedSize);
+    role = new Decoder(held, iblt, estimatedSize);
     expectedCellCount = Message.Sketch.CELL_COUNT;
     receiveCells(sketch.cells());
   }
@@ -159,7 +160,7 @@ final class OfferReconciliation {
     if (role instanceof Decoder decoder) {
       decoder.iblt().addCells(cells.toLongArray());
       if (decoder.iblt().isComplete()) {
-        sendDifference(decoder.iblt().splitDifference());
+        sendDifference(decoder);
       } else if (expectedCellCount == 0) {
         requestMoreCells(decoder);
       }
@@ -183,9 +184,13 @@ final class OfferReconciliation {
     outbox.add(new Message.MoreCells(totalCount));
   }
 
-  private void sendDifference(SetDifference difference) {
+  private void sendDifference(Decoder decoder) {
+    SetDifference difference = decoder.iblt().splitDifference();
     role = null;
-    missingAtPeer = new IntOpenHashSet(listShortHashes(difference.localOnly().toLongArray()));
+    missingAtPeer =
+        decoder
+            .held()
+            .selectIds(new IntOpenHashSet(listShortHashes(difference.localOnly().toLongArray())));
     IntList hashes = listShortHashes(difference.peerOnly().toLongArray());
     int start = 0;
     do {
@@ -212,7 +217,7 @@ final class OfferReconciliation {
     }
     LongList cells =
         LongArrayList.wrap(
-            RatelessIblt.encodeCells(encoder.elements(), requestedCellCount, totalCount));
+            RatelessIblt.encodeCells(encoder.held().getElements(), requestedCellCount, totalCount));
     requestedCellCount = totalCount;
     for (int start = 0; start < cells.size(); start += VALUES_PER_MESSAGE) {
       int end = Math.min(cells.size(), start + VALUES_PER_MESSAGE);
@@ -235,7 +240,7 @@ final class OfferReconciliation {
               + " cells");
     }
     if (!difference.hasMore()) {
-      missingAtPeer = hashes;
+      missingAtPeer = encoder.held().selectIds(hashes);
       endEncoding();
     }
   }

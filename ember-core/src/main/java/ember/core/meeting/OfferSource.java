@@ -2,6 +2,7 @@ package ember.core.meeting;
 
 import ember.core.reconciliation.ReportIdSet;
 import ember.core.report.ReportId;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The reports that a node offers in one meeting. */
@@ -22,6 +23,15 @@ public interface OfferSource {
 
   /** Returns the best offer not yet returned, or null after the last. */
   @Nullable Offer pollOffer();
+
+  /** As {@link #pollOffer()}, but skips each complete report that {@code isHeldByPeer} accepts. */
+  default @Nullable Offer pollUnheldOffer(Predicate<ReportId> isHeldByPeer) {
+    Offer offer = pollOffer();
+    while (offer != null && offer.isComplete() && isHeldByPeer.test(offer.reportId())) {
+      offer = pollOffer();
+    }
+    return offer;
+  }
 
   /** Opens an offered report, or returns null if it is no longer held. */
   @Nullable OutgoingTransfer openTransfer(ReportId reportId);

@@ -4,10 +4,12 @@ import ember.core.chunk.ChunkPayload;
 import ember.core.meeting.SentOffers.Status;
 import ember.core.range.RangeCursor;
 import ember.core.report.PaidManifest;
+import ember.core.report.ReportId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends pages of offers, and serves the peer's fetches in order. */
@@ -98,24 +100,21 @@ final class ReportSender {
 
   private Message.Offers createOfferPage() {
     List<Offer> page = new ArrayList<>();
-    Offer offer = skipHeldByPeer(nextOffer != null ? nextOffer : source.pollOffer());
+    Predicate<ReportId> isHeldByPeer = reconciliation::isHeldByPeer;
+    Offer offer = nextOffer;
+    // A reconciliation may have ended since nextOffer was polled.
+    if (offer == null || (offer.isComplete() && isHeldByPeer.test(offer.reportId()))) {
+      offer = source.pollUnheldOffer(isHeldByPeer);
+    }
     while (offer != null && page.size() < requestedOfferCount) {
       page.add(offer);
       sentOffers.addOffer(offer);
-      offer = skipHeldByPeer(source.pollOffer());
+      offer = source.pollUnheldOffer(isHeldByPeer);
     }
     nextOffer = offer;
     hasMoreOffers = offer != null;
     requestedOfferCount = 0;
     return new Message.Offers(page, hasMoreOffers);
-  }
-
-  private @Nullable Offer skipHeldByPeer(@Nullable Offer firstOffer) {
-    Offer offer = firstOffer;
-    while (offer != null && reconciliation.isHeldByPeer(offer)) {
-      offer = source.pollOffer();
-    }
-    return offer;
   }
 
   boolean hasData() {

@@ -2,8 +2,8 @@ package ember.core.reconciliation;
 
 import ember.core.report.ReportId;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.bouncycastle.crypto.macs.SipHash;
 import org.bouncycastle.crypto.params.KeyParameter;
 
@@ -21,8 +21,12 @@ public final class ElementHasher {
   /** The first half of the SipHash key: "ember" and the format version, in ASCII. */
   private static final long KEY_LABEL = 0x656D626572207631L;
 
+  private static final int PREFIX_BYTES = 2 * Long.BYTES;
+  private static final int BLOCK_SIZE = 64;
+
   private final SipHash sipHash = new SipHash();
-  private final ByteBuffer idBytes = ByteBuffer.allocate(2 * Long.BYTES);
+  private final long[] words = new long[2 * BLOCK_SIZE];
+  private final byte[] blockBytes = new byte[BLOCK_SIZE * PREFIX_BYTES];
 
   public ElementHasher(long key) {
     sipHash.init(
@@ -30,17 +34,30 @@ public final class ElementHasher {
             ByteBuffer.allocate(2 * Long.BYTES).putLong(KEY_LABEL).putLong(key).array()));
   }
 
-  /** Hashes the first 16 bytes of the ID, which already resist a second preimage. */
-  public long computeElement(ReportId reportId) {
-    idBytes.putLong(0, reportId.word0()).putLong(Long.BYTES, reportId.word1());
-    sipHash.update(idBytes.array(), 0, idBytes.capacity());
-    return attachChecksum(sipHash.doFinal() >>> CHECKSUM_BITS);
+  /**
+   * Returns the element of each ID, in order. It hashes an ID's first 16 bytes, which already
+   * resist a second preimage.
+   */
+  public long[] computeElements(List<ReportId> reportIds) {
+    long[] elements = new long[reportIds.size()];
+    for (int start = 0; start < elements.length; start += BLOCK_SIZE) {
+      hashBlock(reportIds, elements, start, Math.min(BLOCK_SIZE, elements.length - start));
+    }
+    return elements;
   }
 
-  public long[] computeElements(ReportIdSet reportIds) {
-    LongArrayList elements = new LongArrayList(reportIds.estimateSize());
-    reportIds.forEachId(reportId -> elements.add(computeElement(reportId)));
-    return elements.toLongArray();
+  /** Reads every ID of the block before it hashes one, so that their cache misses overlap. */
+  private void hashBlock(List<ReportId> reportIds, long[] elements, int start, int count) {
+    for (int i = 0; i < count; i++) {
+      ReportId reportId = reportIds.get(start + i);
+      words[2 * i] = reportId.word0();
+      words[2 * i + 1] = reportId.word1();
+    }
+    ByteBuffer.wrap(blockBytes).asLongBuffer().put(words, 0, 2 * count);
+    for (int i = 0; i < count; i++) {
+      sipHash.update(blockBytes, i * PREFIX_BYTES, PREFIX_BYTES);
+      elements[start + i] = attachChecksum(sipHash.doFinal() >>> CHECKSUM_BITS);
+    }
   }
 
   /** Returns the low 32 bits of the element's hash, which is how a difference names it. */

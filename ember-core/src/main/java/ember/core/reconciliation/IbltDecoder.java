@@ -27,9 +27,7 @@ public final class IbltDecoder {
   public void extendCapacity(int totalCellCount) {
     int startIndex = cells.length;
     long[] added = RatelessIblt.encodeCells(localElements, startIndex, totalCellCount);
-    for (long element : difference.toLongArray()) {
-      RatelessIblt.toggleElement(element, added, startIndex);
-    }
+    RatelessIblt.toggleElements(difference.toLongArray(), added, startIndex);
     cells = Arrays.copyOf(cells, totalCellCount);
     System.arraycopy(added, 0, cells, startIndex, added.length);
   }

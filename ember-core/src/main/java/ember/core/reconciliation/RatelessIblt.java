@@ -1,6 +1,7 @@
 package ember.core.reconciliation;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 
 /**
  * The encoding of a rateless invertible Bloom lookup table: an endless sequence of cells, each the
@@ -9,25 +10,51 @@ import it.unimi.dsi.fastutil.HashCommon;
 public final class RatelessIblt {
   private static final int MANTISSA_BITS = 53;
   private static final double UNIT_SCALE = 1.0 / (1L << MANTISSA_BITS);
+  private static final int BLOCK_SIZE = 64;
 
   private RatelessIblt() {}
 
   /** Returns the cells from {@code startIndex}, inclusive, to {@code endIndex}, exclusive. */
   public static long[] encodeCells(long[] elements, int startIndex, int endIndex) {
     long[] cells = new long[endIndex - startIndex];
-    for (long element : elements) {
-      toggleElement(element, cells, startIndex);
-    }
+    toggleElements(elements, cells, startIndex);
     return cells;
   }
 
-  /** XORs {@code element} into its cells, where {@code cells[0]} is cell {@code startIndex}. */
-  static void toggleElement(long element, long[] cells, int startIndex) {
+  /** XORs each element into its cells, where {@code cells[0]} is cell {@code startIndex}. */
+  static void toggleElements(long[] elements, long[] cells, int startIndex) {
+    for (int start = 0; start < elements.length; start += BLOCK_SIZE) {
+      int end = Math.min(elements.length, start + BLOCK_SIZE);
+      toggleBlock(Arrays.copyOfRange(elements, start, end), cells, startIndex);
+    }
+  }
+
+  /**
+   * Advances all elements by one cell in each round. One element's steps depend on each other, and
+   * each waits for a square root and a division; the steps of a round overlap.
+   */
+  private static void toggleBlock(long[] block, long[] cells, int startIndex) {
     int endIndex = startIndex + cells.length;
-    for (int index = 0; index < endIndex; index = findNextIndex(element, index)) {
-      if (index >= startIndex) {
-        cells[index - startIndex] ^= element;
+    int[] indexes = new int[block.length];
+    int activeCount = endIndex > 0 ? block.length : 0;
+    while (activeCount > 0) {
+      for (int i = 0; i < activeCount; i++) {
+        if (indexes[i] >= startIndex) {
+          cells[indexes[i] - startIndex] ^= block[i];
+        }
       }
+      for (int i = 0; i < activeCount; i++) {
+        indexes[i] = findNextIndex(block[i], indexes[i]);
+      }
+      int keptCount = 0;
+      for (int i = 0; i < activeCount; i++) {
+        int index = indexes[i];
+        block[keptCount] = block[i];
+        indexes[keptCount] = index;
+        // Adds 1 if index < endIndex. A branch here would be unpredictable.
+        keptCount += (index - endIndex) >>> (Integer.SIZE - 1);
+      }
+      activeCount = keptCount;
     }
   }
 

@@ -1,7 +1,7 @@
 package ember.core.reconciliation;
 
 import ember.core.report.ReportId;
-import java.util.function.Consumer;
+import java.util.List;
 
 /** The reports that a node holds completely. */
 public interface ReportIdSet {
@@ -19,7 +19,9 @@ public interface ReportIdSet {
         }
 
         @Override
-        public void forEachId(Consumer<ReportId> consumer) {}
+        public List<ReportId> listIds() {
+          return List.of();
+        }
 
         @Override
         public long generateKey() {
@@ -32,7 +34,8 @@ public interface ReportIdSet {
 
   boolean contains(ReportId reportId);
 
-  void forEachId(Consumer<ReportId> consumer);
+  /** Returns a snapshot of the members, in any order. */
+  List<ReportId> listIds();
 
   /** Returns a fresh hash key that no author of a report could have predicted. */
   long generateKey();

@@ -44,6 +44,22 @@ public record ReportId(long word0, long word1, long word2, long word3)
     return UnsafeByteOperations.unsafeWrap(buffer.array());
   }
 
+  // A record's generated methods go through method handles, which are slow until compiled.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof ReportId id
+        && word0 == id.word0
+        && word1 == id.word1
+        && word2 == id.word2
+        && word3 == id.word3;
+  }
+
+  @Override
+  public int hashCode() {
+    int hash = 31 * Long.hashCode(word0) + Long.hashCode(word1);
+    return 31 * (31 * hash + Long.hashCode(word2)) + Long.hashCode(word3);
+  }
+
   @Override
   public int compareTo(ReportId other) {
     if (word0 != other.word0) {

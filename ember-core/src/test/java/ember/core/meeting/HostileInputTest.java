@@ -264,7 +264,7 @@ class HostileInputTest {
   void cellsThatNeverDecodeAreDeclinedAndOffersResume() throws Exception {
     exchangeMessages(HELLO);
     ByteString counters =
-        DifferenceEstimator.computeCounters(new ElementHasher(7).computeElements(victim));
+        DifferenceEstimator.computeCounters(new ElementHasher(7).computeElements(victim.listIds()));
     List<Message> replies =
         exchangeMessages(
             new Message.Sketch(7, counters, createRandomCells(24)), new Message.MoreOffers(1));

@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** A node in memory that offers its reports in insertion order and takes everything it lacks. */
 final class TestPeer implements ReceiptLog, ReportIdSet {
@@ -122,8 +121,8 @@ final class TestPeer implements ReceiptLog, ReportIdSet {
   }
 
   @Override
-  public void forEachId(Consumer<ReportId> consumer) {
-    copies.keySet().stream().filter(this::contains).forEach(consumer);
+  public List<ReportId> listIds() {
+    return copies.keySet().stream().filter(this::contains).toList();
   }
 
   @Override

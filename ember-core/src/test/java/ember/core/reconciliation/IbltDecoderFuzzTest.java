@@ -32,7 +32,7 @@ class IbltDecoderFuzzTest {
     for (int i = 0; i + 1 < bytes.length; i += 2) {
       long element = ElementHasher.attachChecksum(bytes[i] & 0xFF);
       if (bytes[i + 1] < 0) {
-        RatelessIblt.toggleElement(element, cells, 0);
+        RatelessIblt.toggleElements(new long[] {element}, cells, 0);
       } else {
         cells[bytes[i + 1]] ^= element;
       }

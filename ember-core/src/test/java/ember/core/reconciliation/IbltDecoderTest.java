@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import ember.core.report.ReportId;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -65,7 +66,7 @@ class IbltDecoderTest {
   @Test
   void matchesTheDocumentedExample() {
     ReportId id = new ReportId(0x0001020304050607L, 0x08090A0B0C0D0E0FL, 0, 0);
-    long element = new ElementHasher(1).computeElement(id);
+    long element = new ElementHasher(1).computeElements(List.of(id))[0];
 
     assertThat(element).isEqualTo(0x633218882D572AFEL);
     assertThat(IntStream.range(0, 100).filter(index -> RatelessIblt.isInCell(element, index)))
@@ -76,9 +77,9 @@ class IbltDecoderTest {
   void elementsDependOnTheKey() {
     ReportId id = new ReportId(1, 2, 3, 4);
 
-    assertThat(new ElementHasher(1).computeElement(id))
-        .isEqualTo(new ElementHasher(1).computeElement(id))
-        .isNotEqualTo(new ElementHasher(2).computeElement(id));
+    assertThat(new ElementHasher(1).computeElements(List.of(id))[0])
+        .isEqualTo(new ElementHasher(1).computeElements(List.of(id))[0])
+        .isNotEqualTo(new ElementHasher(2).computeElements(List.of(id))[0]);
     assertThat(ElementHasher.hasValidChecksum(0)).isFalse();
   }
 

@@ -2,8 +2,10 @@ package ember.simulator.checker;
 
 import ember.core.crypto.SignedStatement;
 import ember.core.receipt.BatchId;
+import ember.core.receipt.VerifiedBatch;
 import ember.core.report.ReportId;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Promise 2, for one honest phone: a complete report leaves the disk only after the phone has seen
@@ -14,6 +16,7 @@ public final class DeletionChecker {
   private final SignedReceipts signedReceipts;
   private final ViolationLog log;
   private final BitSet seenBatchIndexes = new BitSet();
+  private @Nullable VerifiedBatch lastSeenBatch;
 
   public DeletionChecker(String phoneName, SignedReceipts signedReceipts, ViolationLog log) {
     this.phoneName = phoneName;
@@ -26,6 +29,7 @@ public final class DeletionChecker {
     SignedReceipts.Entry entry = signedReceipts.findEntry(id);
     if (entry != null && entry.batch().getStatement().equals(statement)) {
       seenBatchIndexes.set(entry.index());
+      lastSeenBatch = entry.batch();
     }
   }
 
@@ -34,6 +38,10 @@ public final class DeletionChecker {
    * {@code rollback} and {@code destroy} are not removals.
    */
   public void checkRemoval(double timeSeconds, ReportId id) {
+    // Nearly every removal follows its batch at once, and that batch is in the CPU's cache.
+    if (lastSeenBatch != null && lastSeenBatch.findReceipt(id) != null) {
+      return;
+    }
     for (SignedReceipts.Entry entry : signedReceipts.findEntries(id)) {
       if (seenBatchIndexes.get(entry.index())) {
         return;

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class BatchCatalog {
   private final SignedReceipts signedReceipts = new SignedReceipts();
   private final List<VerifiedBatch> batches = new CopyOnWriteArrayList<>();
-  private final BatchIndexTable batchesByReport = new BatchIndexTable();
-  private final BatchIndexTable batchesByToken = new BatchIndexTable();
+  private final IndexTable batchesByReport = new IndexTable();
+  private final IndexTable batchesByToken = new IndexTable();
 
   public SignedReceipts getSignedReceipts() {
     return signedReceipts;
@@ -34,7 +34,7 @@ public final class BatchCatalog {
     }
     batches.add(batch);
     for (ReportId id : batch.getReportIds()) {
-      batchesByReport.addEntry(computeKey(id), batchIndex);
+      batchesByReport.addEntry(IndexTable.computeKey(id), batchIndex);
     }
     for (ByteString tag : batch.getConflictTags()) {
       batchesByToken.addEntry(TokenTags.getFingerprint(tag), batchIndex);
@@ -47,17 +47,12 @@ public final class BatchCatalog {
 
   /** Returns one of {@code batchIndexes} that lists the report, or null. */
   @Nullable BatchId findBatch(ReportId id, BitSet batchIndexes) {
-    int batchIndex = batchesByReport.findHeldIndex(computeKey(id), batchIndexes);
+    int batchIndex = batchesByReport.findHeldIndex(IndexTable.computeKey(id), batchIndexes);
     return batchIndex < 0 ? null : getBatch(batchIndex).getId();
   }
 
   /** Returns whether one of {@code batchIndexes} tags the token as spent twice. */
   boolean isTokenTagged(long tokenFingerprint, BitSet batchIndexes) {
     return batchesByToken.findHeldIndex(tokenFingerprint, batchIndexes) >= 0;
-  }
-
-  /** Folds a hash to 64 bits, which do not collide among the reports of one run. */
-  private static long computeKey(ReportId id) {
-    return id.word0() ^ id.word1() ^ id.word2() ^ id.word3();
   }
 }

@@ -2,7 +2,6 @@ package ember.simulator.model;
 
 import ember.core.report.ReportId;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +10,7 @@ public final class CaptureRegistry {
   private final Map<ReportId, Integer> captureIndexes = new ConcurrentHashMap<>();
   private final @Nullable ReportId[] reportIds;
   private final @Nullable ReportId[] previewIds;
-  private final Set<ReportId> allPreviewIds = ConcurrentHashMap.newKeySet();
+  private final IndexTable honestIds = new IndexTable();
 
   public CaptureRegistry(int captureCount) {
     reportIds = new ReportId[captureCount];
@@ -19,9 +18,10 @@ public final class CaptureRegistry {
   }
 
   /** Adds a report before any other phone can see it. */
-  public void addCapture(int captureIndex, ReportId id) {
+  public synchronized void addCapture(int captureIndex, ReportId id) {
     reportIds[captureIndex] = id;
     captureIndexes.put(id, captureIndex);
+    honestIds.addEntry(IndexTable.computeKey(id), captureIndex);
   }
 
   /** Returns the report of a row of {@code reports.csv}, or null if the capture was refused. */
@@ -35,13 +35,13 @@ public final class CaptureRegistry {
   }
 
   public boolean isJunk(ReportId id) {
-    return !allPreviewIds.contains(id) && !captureIndexes.containsKey(id);
+    return !honestIds.containsKey(IndexTable.computeKey(id));
   }
 
   /** Adds the preview of a capture before any other phone can see it. */
-  public void addPreview(int captureIndex, ReportId id) {
+  public synchronized void addPreview(int captureIndex, ReportId id) {
     previewIds[captureIndex] = id;
-    allPreviewIds.add(id);
+    honestIds.addEntry(IndexTable.computeKey(id), captureIndex);
   }
 
   /** Returns the preview of a row of {@code reports.csv}, or null if it has none. */

@@ -1,20 +1,26 @@
 package ember.simulator.model;
 
+import ember.core.report.ReportId;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * A multimap from a uniformly distributed key to batch indexes, for one writer and many readers.
- * Every offer of every meeting probes it, and a probe costs one cache miss where a map of boxed
- * keys costs four.
+ * A multimap from a uniformly distributed key to indexes, such as those of batches, for one writer
+ * and many readers. Every offer of every meeting probes it, and a probe costs one cache miss where
+ * a map of boxed keys costs four.
  */
-final class BatchIndexTable {
-  /** Pairs of a key and its batch index plus 1, by linear probing. An empty pair holds zeros. */
+final class IndexTable {
+  /** Pairs of a key and its index plus 1, by linear probing. An empty pair holds zeros. */
   private volatile AtomicLongArray slots = new AtomicLongArray(1024);
 
   private int entryCount;
 
-  void addEntry(long key, int batchIndex) {
+  /** Folds a hash to 64 bits, which do not collide among the reports of one run. */
+  static long computeKey(ReportId id) {
+    return id.word0() ^ id.word1() ^ id.word2() ^ id.word3();
+  }
+
+  void addEntry(long key, int index) {
     AtomicLongArray table = slots;
     if (++entryCount > table.length() / 4) {
       AtomicLongArray larger = new AtomicLongArray(2 * table.length());
@@ -26,10 +32,10 @@ final class BatchIndexTable {
       table = larger;
       slots = larger;
     }
-    insertPair(table, key, batchIndex + 1L);
+    insertPair(table, key, index + 1L);
   }
 
-  /** Returns a batch index of {@code key} that is among {@code heldIndexes}, or -1. */
+  /** Returns an index of {@code key} that is among {@code heldIndexes}, or -1. */
   int findHeldIndex(long key, BitSet heldIndexes) {
     AtomicLongArray table = slots;
     int mask = table.length() - 2;
@@ -44,6 +50,17 @@ final class BatchIndexTable {
       }
     }
     return firstIndex;
+  }
+
+  boolean containsKey(long key) {
+    AtomicLongArray table = slots;
+    int mask = table.length() - 2;
+    for (int slot = (int) key & mask; table.get(slot + 1) != 0; slot = (slot + 2) & mask) {
+      if (table.get(slot) == key) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void insertPair(AtomicLongArray table, long key, long value) {
