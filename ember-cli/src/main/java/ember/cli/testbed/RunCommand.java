@@ -2,8 +2,7 @@ package ember.cli.testbed;
 
 import ember.cli.server.S3Options;
 import ember.cli.simulate.ResultPrinter;
-import ember.simulator.baseline.Policies;
-import ember.simulator.scenario.ScenarioReader;
+import ember.cli.simulate.ScenarioRunOptions;
 import ember.testbed.run.Testbed;
 import ember.testbed.run.TestbedOptions;
 import java.io.IOException;
@@ -19,7 +18,6 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -39,21 +37,7 @@ import picocli.CommandLine.Spec;
 final class RunCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
 
-  @Parameters(paramLabel = "SCENARIO_DIR", description = "The scenario directory to read.")
-  private Path scenarioDirectory;
-
-  @Option(
-      names = "--out",
-      required = true,
-      paramLabel = "DIR",
-      description = "The result directory. An earlier run in it is replaced.")
-  private Path outputDirectory;
-
-  @Option(
-      names = "--policy",
-      paramLabel = "NAME",
-      description = "The routing policy, as in 'ember simulate'. Default: ${DEFAULT-VALUE}.")
-  private String policyName = Policies.DEFAULT_NAME;
+  @Mixin private ScenarioRunOptions run;
 
   @Option(
       names = "--byte-scale",
@@ -70,9 +54,6 @@ final class RunCommand implements Callable<Integer> {
           "Runs links at most F times faster than real time, with the same bytes in each window."
               + " Default: as fast as the processes can.")
   private double speed = Double.POSITIVE_INFINITY;
-
-  @Option(names = "--no-previews", description = "Capture reports without previews.")
-  private boolean hasNoPreviews;
 
   @Option(names = "--keep-originals", description = "Keep each original as originals/INDEX.")
   private boolean keepsOriginals;
@@ -118,10 +99,10 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     TestbedOptions options = new TestbedOptions();
-    options.policy = policyName;
+    options.policy = run.policyName;
     options.byteScale = byteScale;
     options.speed = speed;
-    options.hasPreviews = !hasNoPreviews;
+    options.hasPreviews = !run.hasNoPreviews;
     options.keepsOriginals = keepsOriginals;
     options.keepsPhones = keepsPhones;
     options.jobCount = jobCount;
@@ -133,14 +114,14 @@ final class RunCommand implements Callable<Integer> {
     options.shard = shardOptions.createPlan();
     Optional<Testbed.Result> result =
         Testbed.runScenario(
-            ScenarioReader.readScenario(scenarioDirectory),
+            run.readScenario(),
             options,
-            outputDirectory,
+            run.outputDirectory,
             new PhaseProgress(command.commandLine().getErr()));
     if (result.isEmpty()) {
       command.commandLine().getErr().println("This shard is done. Shard 1 writes the result.");
       return ExitCode.OK;
     }
-    return resultPrinter.printResult(result.get().summary(), outputDirectory);
+    return resultPrinter.printResult(result.get().summary(), run.outputDirectory);
   }
 }

@@ -5,7 +5,6 @@ import ember.core.chunk.ChunkPayload;
 import ember.core.chunk.ChunkSink;
 import ember.core.crypto.VerificationException;
 import ember.core.meeting.IncomingTransfer;
-import ember.core.meeting.Offer;
 import ember.core.meeting.RefusalReason;
 import ember.core.network.ReportKind;
 import ember.core.range.RangeSet;
@@ -17,14 +16,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Admits one report into the buffer and stores its chunks, within space reserved beforehand. */
-final class PhoneIncomingTransfer implements IncomingTransfer {
+final class PhoneIncomingTransfer extends IncomingTransfer {
   /** A transfer of less than this share of a report is a trickle, and resets no idle time. */
   private static final double PROGRESS_SHARE = 0.02;
 
   private final PhoneParts parts;
   private final Buffer buffer;
   private final PhoneIntake intake;
-  private final Candidate candidate;
   private @Nullable BufferEntry entry;
   private @Nullable ChunkSink sink;
   private final RangeSet initialChunks;
@@ -32,10 +30,14 @@ final class PhoneIncomingTransfer implements IncomingTransfer {
   private long writtenBytes;
 
   PhoneIncomingTransfer(PhoneParts parts, PhoneIntake intake, Candidate candidate) {
+    super(
+        candidate.offerIndex(),
+        candidate.offer(),
+        candidate.missingChunks(),
+        candidate.partial() == null);
     this.parts = parts;
     this.buffer = parts.buffer();
     this.intake = intake;
-    this.candidate = candidate;
     this.entry = (BufferEntry) candidate.partial();
     this.initialChunks = entry == null ? RangeSet.EMPTY : entry.getChunks();
     buffer.getFetchedIds().add(candidate.offer().reportId());
@@ -45,26 +47,6 @@ final class PhoneIncomingTransfer implements IncomingTransfer {
   private void setReservation(long sizeBytes) {
     buffer.changeReservation(sizeBytes - reservedBytes);
     reservedBytes = sizeBytes;
-  }
-
-  @Override
-  public int getOfferIndex() {
-    return candidate.offerIndex();
-  }
-
-  @Override
-  public Offer getOffer() {
-    return candidate.offer();
-  }
-
-  @Override
-  public RangeSet getChunks() {
-    return candidate.missingChunks();
-  }
-
-  @Override
-  public boolean needsManifest() {
-    return candidate.partial() == null;
   }
 
   @Override
@@ -163,7 +145,7 @@ final class PhoneIncomingTransfer implements IncomingTransfer {
   /** A new partial that would exceed the partial share is not kept. Older ones are untouched. */
   private void retainOrDiscardPartial(BufferEntry target) {
     boolean isOverShare = buffer.getPartials().size() > 1 && buffer.isPartialShareExceeded(0);
-    if (target.getChunks().isEmpty() || (candidate.partial() == null && isOverShare)) {
+    if (target.getChunks().isEmpty() || (needsManifest() && isOverShare)) {
       parts.store().discardPartial(target.getId());
       buffer.removeEntry(target);
     } else if (writtenBytes > 0) {

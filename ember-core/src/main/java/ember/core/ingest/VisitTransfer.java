@@ -16,14 +16,11 @@ import org.jspecify.annotations.Nullable;
  * One fetch of a visit. It excludes no other transfer of the same report, so a phone that stalls
  * cannot keep a courier from delivering it.
  */
-final class VisitTransfer implements IncomingTransfer {
+final class VisitTransfer extends IncomingTransfer {
   private final Visit visit;
   private final Assemblies assemblies;
   private final ReportSaver saver;
   private final FetchScheduler.Slot slot;
-  private final int offerIndex;
-  private final Offer offer;
-  private final RangeSet chunks;
   private Assemblies.@Nullable Admission admission;
   private IngestStore.@Nullable Upload upload;
   private int writtenEndIndex;
@@ -36,42 +33,20 @@ final class VisitTransfer implements IncomingTransfer {
       int offerIndex,
       Offer offer,
       RangeSet chunks) {
+    super(offerIndex, offer, chunks, true);
     this.visit = visit;
     this.assemblies = assemblies;
     this.saver = saver;
     this.slot = slot;
-    this.offerIndex = offerIndex;
-    this.offer = offer;
-    this.chunks = chunks;
-  }
-
-  @Override
-  public int getOfferIndex() {
-    return offerIndex;
-  }
-
-  @Override
-  public Offer getOffer() {
-    return offer;
-  }
-
-  @Override
-  public RangeSet getChunks() {
-    return chunks;
-  }
-
-  @Override
-  public boolean needsManifest() {
-    return true;
   }
 
   @Override
   public @Nullable RefusalReason admitManifest(VerifiedManifest manifest) {
-    admission = assemblies.admitTransfer(visit, manifest, countBytes(chunks));
+    admission = assemblies.admitTransfer(visit, manifest, countBytes(getChunks()));
     if (admission != null) {
       return null;
     }
-    return assemblies.subscribeIfComplete(visit, offer.reportId())
+    return assemblies.subscribeIfComplete(visit, getOffer().reportId())
         ? RefusalReason.ALREADY_RECEIPTED
         : RefusalReason.CONFLICT_LIMIT;
   }
@@ -81,7 +56,7 @@ final class VisitTransfer implements IncomingTransfer {
       throws VerificationException {
     Assembly assembly = requireNonNull(admission).assembly();
     if (assembly.state != Assembly.State.INCOMPLETE
-        && assemblies.subscribeIfComplete(visit, offer.reportId())) {
+        && assemblies.subscribeIfComplete(visit, getOffer().reportId())) {
       return false;
     }
     if (upload == null) {
@@ -105,15 +80,15 @@ final class VisitTransfer implements IncomingTransfer {
     if (admission == null) {
       return false;
     }
-    RangeSet written = chunks.intersect(RangeSet.of(0, writtenEndIndex));
+    RangeSet written = getChunks().intersect(RangeSet.of(0, writtenEndIndex));
     try {
       return upload != null && saver.saveUpload(visit, admission.assembly(), upload, written);
     } finally {
-      assemblies.endTransfer(admission, countBytes(chunks) - countBytes(written));
+      assemblies.endTransfer(admission, countBytes(getChunks()) - countBytes(written));
     }
   }
 
   private long countBytes(RangeSet chunkSet) {
-    return ChunkLayout.countBytes(offer.sizeBytes(), chunkSet);
+    return ChunkLayout.countBytes(getOffer().sizeBytes(), chunkSet);
   }
 }

@@ -224,43 +224,19 @@ final class TestPeer implements ReceiptLog, ReportIdSet {
     }
   }
 
-  private final class TestDownload implements IncomingTransfer {
-    private final int offerIndex;
-    private final Offer offer;
-    private final RangeSet chunks;
+  private final class TestDownload extends IncomingTransfer {
     private Report report;
 
     TestDownload(int offerIndex, Offer offer, RangeSet chunks) {
-      this.offerIndex = offerIndex;
-      this.offer = offer;
-      this.chunks = chunks;
+      super(offerIndex, offer, chunks, !copies.containsKey(offer.reportId()));
       Copy partial = copies.get(offer.reportId());
       this.report = partial == null ? null : partial.report();
     }
 
     @Override
-    public int getOfferIndex() {
-      return offerIndex;
-    }
-
-    @Override
-    public Offer getOffer() {
-      return offer;
-    }
-
-    @Override
-    public RangeSet getChunks() {
-      return chunks;
-    }
-
-    @Override
-    public boolean needsManifest() {
-      return report == null;
-    }
-
-    @Override
     public RefusalReason admitManifest(VerifiedManifest manifest) {
-      report = new Report(offer.reportId(), offer.sizeBytes(), manifest.getPaidManifest());
+      report =
+          new Report(getOffer().reportId(), getOffer().sizeBytes(), manifest.getPaidManifest());
       return refusedIds.contains(report.id()) ? RefusalReason.TOKEN_IN_USE : null;
     }
 
@@ -280,7 +256,7 @@ final class TestPeer implements ReceiptLog, ReportIdSet {
     @Override
     public boolean close() {
       openCount--;
-      return contains(offer.reportId());
+      return contains(getOffer().reportId());
     }
   }
 }

@@ -10,37 +10,10 @@ import ember.core.report.VerifiedManifest;
 import org.jspecify.annotations.Nullable;
 
 /** A fetch that keeps nothing and then claims to have stored the report. */
-class HostileTransfer implements IncomingTransfer {
-  private final int offerIndex;
-  private final Offer offer;
-  private final RangeSet chunks;
-  private final boolean needsManifest;
+class HostileTransfer extends IncomingTransfer {
 
   HostileTransfer(int offerIndex, Offer offer, RangeSet chunks, boolean needsManifest) {
-    this.offerIndex = offerIndex;
-    this.offer = offer;
-    this.chunks = chunks;
-    this.needsManifest = needsManifest;
-  }
-
-  @Override
-  public int getOfferIndex() {
-    return offerIndex;
-  }
-
-  @Override
-  public Offer getOffer() {
-    return offer;
-  }
-
-  @Override
-  public RangeSet getChunks() {
-    return chunks;
-  }
-
-  @Override
-  public boolean needsManifest() {
-    return needsManifest;
+    super(offerIndex, offer, chunks, needsManifest);
   }
 
   @Override
