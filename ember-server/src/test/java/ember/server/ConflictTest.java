@@ -177,6 +177,26 @@ class ConflictTest {
   }
 
   @Test
+  void secondReceiptOfOneReportIsNoConflict() throws IOException {
+    ServerFixture otherServer = new ServerFixture(fixture.disk, DATA);
+    SyntheticReport report = REPORTS.createReport(JUNK_BYTES);
+    try (VirtualLink first = fixture.connect(createPhone(report));
+        VirtualLink second = otherServer.connect(createPhone(report))) {
+      first.exchangeMessages(Integer.MAX_VALUE);
+      second.exchangeMessages(Integer.MAX_VALUE);
+    }
+    SyntheticReport later = REPORTS.createReport(1);
+
+    fixture.restartAfterPowerLoss(1);
+    fixture.visit(createPhone(later));
+
+    assertThat(fixture.listReceiptedIds()).filteredOn(report.id()::equals).hasSize(2);
+    fixture.assertSavedExactly(List.of(firstSpend, report, later));
+    assertThat(fixture.server.getIngest().countSavedReports()).isEqualTo(3);
+    assertThat(fixture.readRecords()).flatMap(r -> r.batch().getConflictTags()).isEmpty();
+  }
+
+  @Test
   void restartGivesNoSecondAllowance() throws IOException {
     addJunk(courier, 4 * BUFFER_REPORT_COUNT);
     for (int restart = 0; restart < 3; restart++) {

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -75,14 +76,15 @@ public final class S3Endpoint {
     return client;
   }
 
-  /** Waits for as long as the node answers probes, since a large upload may be slow. */
-  <T> T sendRequest(Function<S3Client, T> request) throws IOException {
+  /** Waits for as long as the node answers probes and the request is not stalled. */
+  <T> T sendRequest(Function<S3Client, T> request, BooleanSupplier isStalled) throws IOException {
     Future<T> response = threads.submit(() -> request.apply(client));
     while (true) {
       try {
         return response.get(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
-        if (!liveness.startProbe().getNow(true) && response.cancel(true)) {
+        if ((isStalled.getAsBoolean() || !liveness.startProbe().getNow(true))
+            && response.cancel(true)) {
           throw new IOException("failed at " + uri + ": it has stopped responding");
         }
       } catch (ExecutionException e) {

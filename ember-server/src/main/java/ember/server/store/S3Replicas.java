@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,15 +59,20 @@ final class S3Replicas {
     return endpoints;
   }
 
-  /** Tries the healthy endpoints in their configured order, the others, and the first again. */
   <T> T sendToAny(String key, Function<S3Client, T> request) throws IOException {
+    return sendToAny(key, request, () -> false);
+  }
+
+  /** Tries the healthy endpoints in their configured order, the others, and the first again. */
+  <T> T sendToAny(String key, Function<S3Client, T> request, BooleanSupplier isStalled)
+      throws IOException {
     List<S3Endpoint> order = new ArrayList<>(endpoints);
     order.removeIf(endpoint -> isDemoted(endpoint) || !endpoint.getLiveness().isResponsive());
     endpoints.stream().filter(endpoint -> !order.contains(endpoint)).forEach(order::add);
     for (int attempt = 0; ; attempt++) {
       S3Endpoint endpoint = order.get(attempt % order.size());
       try {
-        return endpoint.sendRequest(request);
+        return endpoint.sendRequest(request, isStalled);
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
@@ -98,7 +104,7 @@ final class S3Replicas {
           endpoint -> {
             try {
               if (endpoint.getLiveness().isResponsive()) {
-                results.add(endpoint.sendRequest(request));
+                results.add(endpoint.sendRequest(request, () -> false));
               } else {
                 errors.put(endpoint, "failed at " + endpoint + ": it does not respond");
               }

@@ -36,10 +36,18 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 public final class S3Store implements ObjectStore {
   private static final String BARRIER_PREFIX = "barrier";
 
-  /** Garage commits metadata serially, and a batch's small writes queue behind all of these. */
-  private static final int MAX_CONCURRENT_FILES = 12;
+  /** Garage fails a write whose block queues for longer than its RPC timeout. */
+  private static final int PERMIT_COUNT = 36;
 
-  private final Semaphore filePermits = new Semaphore(MAX_CONCURRENT_FILES, true);
+  private static final long BYTES_PER_PERMIT = 256 << 10;
+
+  /** Garage writes three blocks of 1 MiB at once for each request. */
+  private static final long MAX_IN_FLIGHT_BYTES_PER_FILE = 3 << 20;
+
+  /** Garage commits metadata serially, and a batch's writes queue behind every open request. */
+  private static final int SMALL_FILE_PERMIT_COUNT = 3;
+
+  private final Semaphore filePermits = new Semaphore(PERMIT_COUNT, true);
   private final S3Replicas replicas;
 
   /**
@@ -84,19 +92,33 @@ public final class S3Store implements ObjectStore {
     putBody(key, RequestBody.fromBytes(content));
   }
 
-  /** With a hung node, each write first waits for Garage's RPC timeout, so more must overlap. */
   @Override
   public void putFile(String key, Path spoolFile) throws IOException {
+    putUpload(key, new FileUpload(spoolFile, FileUpload.DEFAULT_STALL_TIMEOUT));
+  }
+
+  void putUpload(String key, FileUpload upload) throws IOException {
+    int permitCount = computePermitCount(upload.getSizeBytes());
+    filePermits.acquireUninterruptibly(permitCount);
+    try {
+      replicas.sendToAny(
+          key,
+          client ->
+              client.putObject(
+                  put -> put.bucket(replicas.getBucket()).key(key), upload.createBody()),
+          upload::isStalled);
+    } finally {
+      filePermits.release(permitCount);
+    }
+  }
+
+  /** With a hung node, each write first idles for Garage's RPC timeout, so more must overlap. */
+  private int computePermitCount(long sizeBytes) {
     boolean isHealthy =
         replicas.getEndpoints().stream().allMatch(node -> node.getLiveness().isResponsive());
-    if (isHealthy) {
-      filePermits.acquireUninterruptibly();
-    }
-    try {
-      putBody(key, RequestBody.fromFile(spoolFile));
-    } finally {
-      filePermits.release(isHealthy ? 1 : 0);
-    }
+    int blockPermitCount =
+        (int) (Math.min(sizeBytes, MAX_IN_FLIGHT_BYTES_PER_FILE) / BYTES_PER_PERMIT);
+    return Math.max(blockPermitCount, isHealthy ? SMALL_FILE_PERMIT_COUNT : 1);
   }
 
   private void putBody(String key, RequestBody body) throws IOException {
@@ -160,8 +182,7 @@ public final class S3Store implements ObjectStore {
     if (body.isEmpty()) {
       throw new NoSuchFileException(replicas.formatKey(key));
     }
-    return new CompleteInputStream(
-        body.get(), body.get().response().contentLength(), replicas.formatKey(key));
+    return new S3Download(replicas, key, body.get());
   }
 
   private Optional<ResponseInputStream<GetObjectResponse>> openAtEveryEndpoint(String key)

@@ -9,19 +9,24 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import ember.server.task.DaemonThreads;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The failure handling of the S3 client, against a stub. {@code ClusterIT} uses Garage. */
 @Timeout(120)
@@ -108,6 +113,41 @@ class S3StoreTest {
     assertThatThrownBy(this::putThreeInOrder).hasMessageContaining("b.bin failed");
 
     assertThat(storedKeys).containsExactly("a.bin");
+  }
+
+  @Test
+  void retriesUploadThatResponsiveEndpointStopsReading(@TempDir Path directory) throws IOException {
+    // More than the socket buffers hold.
+    Path file = Files.write(directory.resolve("large"), new byte[32 << 20]);
+    List<String> storedKeys = acceptWritesExcept("");
+    AtomicBoolean hasStalled = new AtomicBoolean();
+    stub.createContext(
+        "/bucket/large.bin",
+        exchange -> {
+          if (hasStalled.getAndSet(true)) {
+            exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+            storedKeys.add("large.bin");
+            exchange.sendResponseHeaders(200, -1);
+          }
+        });
+    S3Store store = new S3Store(createSettings(stub.getAddress().getPort()));
+
+    store.putUpload("large.bin", new FileUpload(file, Duration.ofSeconds(2)));
+
+    assertThat(storedKeys).containsExactly("large.bin");
+  }
+
+  @Test
+  void resumesDownloadThatEndsEarly() throws IOException {
+    stub.createContext(
+        "/bucket/resumed.bin",
+        exchange -> {
+          boolean isResumed = "bytes=7-".equals(exchange.getRequestHeaders().getFirst("Range"));
+          sendContent(exchange, isResumed ? CONTENT.length : 2 * CONTENT.length);
+        });
+    S3Store store = new S3Store(createSettings(stub.getAddress().getPort()));
+
+    assertThat(store.readObject("resumed.bin")).asString(UTF_8).isEqualTo("contentcontent");
   }
 
   @Test
