@@ -105,9 +105,16 @@ final class CourierSelector implements Selector {
     return best == null || candidate.requiredBytes() < best.requiredBytes() ? candidate : best;
   }
 
+  /**
+   * Partials have a capped share of the buffer. Where space is the limit, a few chunks that a
+   * hostile phone sent to the server must not turn a whole report into one.
+   */
   private @Nullable Candidate excludeServerChunks(Candidate candidate) {
     RangeSet chunks = serverChunks.findChunks(candidate.offer().reportId());
-    return chunks == null ? candidate : candidate.excludeChunks(chunks);
+    Candidate rest = chunks == null ? candidate : candidate.excludeChunks(chunks);
+    boolean isSavingSmall =
+        rest != null && 5 * rest.requiredBytes() > 4 * candidate.requiredBytes();
+    return isSavingSmall && !isLinkLimited() ? candidate : rest;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package ember.core.routing;
 
 import ember.core.chunk.ChunkLayout;
+import ember.core.meeting.MeetingLimits;
 import ember.core.range.RangeSet;
 import ember.core.report.ReportId;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -34,14 +35,16 @@ public final class ServerChunks {
 
   /** Returns whether the server lacks no chunk of {@code partial}'s report but those it holds. */
   public boolean isCompletedBy(HeldReport partial) {
-    RangeSet chunks = findChunks(partial.getSummary().id());
+    RangeSet chunks = chunksByReport.get(partial.getSummary().id());
     return chunks != null
         && chunks
             .union(partial.getChunks())
             .equals(ChunkLayout.getAllChunks(partial.getSummary().sizeBytes()));
   }
 
+  /** Returns so few ranges that one fetch covers the rest, however a peer fragmented them. */
   @Nullable RangeSet findChunks(ReportId reportId) {
-    return chunksByReport.get(reportId);
+    RangeSet chunks = chunksByReport.get(reportId);
+    return chunks == null ? null : chunks.limitRanges(MeetingLimits.MAX_CHUNK_RANGES - 1);
   }
 }

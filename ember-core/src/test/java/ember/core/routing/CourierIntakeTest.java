@@ -6,6 +6,7 @@ import static ember.core.routing.PolicyFixture.WIFI_BYTES_PER_SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ember.core.meeting.MeetingLimits;
 import ember.core.range.RangeSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -85,6 +86,22 @@ class CourierIntakeTest {
 
     assertThat(selectCandidate(first, started)).isEqualTo(first);
     assertThat(selectCandidate(started).missingChunks()).isEqualTo(RangeSet.of(400, 500));
+  }
+
+  @Test
+  void fetchesFragmentedReportInOneTransfer() {
+    courier.recordLinkHistory(BLUETOOTH_BYTES_PER_SECOND);
+    Candidate fragmented = courier.createCandidate(100 * 16_384, Tier.ORDINARY);
+    for (int index = 1; index <= MeetingLimits.MAX_CHUNK_RANGES; index++) {
+      requireNonNull(courier.policy.getServerChunks())
+          .addChunks(fragmented.offer().reportId(), RangeSet.of(10 * index, 10 * index + 1));
+    }
+
+    assertThat(selectCandidate(fragmented).missingChunks().getRangeCount())
+        .isEqualTo(MeetingLimits.MAX_CHUNK_RANGES);
+
+    courier.recordLinkHistory(WIFI_BYTES_PER_SECOND);
+    assertThat(selectCandidate(fragmented)).isEqualTo(fragmented);
   }
 
   @Test

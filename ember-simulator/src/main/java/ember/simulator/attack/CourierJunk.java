@@ -2,6 +2,7 @@ package ember.simulator.attack;
 
 import ember.core.buffer.ReceiptStore;
 import ember.core.network.ReportKind;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
@@ -13,6 +14,11 @@ import java.util.stream.IntStream;
  * couriers, so the rest of the pool, and the junk on it that relays hold, stay untagged for longer.
  */
 final class CourierJunk {
+  private static final int SAMPLE_COUNT = 32;
+
+  /** With fewer tagged samples, tokens are plentiful and a shared one only risks a refusal. */
+  private static final int MIN_TAGGED_COUNT = 3;
+
   private final JunkPool pool;
   private final ReceiptStore receipts;
   private final Random random;
@@ -24,8 +30,14 @@ final class CourierJunk {
     this.random = random;
   }
 
-  /** Returns junk for one connection. It is created as the iterator advances. */
+  /**
+   * Returns junk for one connection, or none while few of the pool's tokens are tagged. It is
+   * created as the iterator advances.
+   */
   Iterator<HostileReport> iterateReports() {
+    if (pool.getMemberCount() == 0 || countTaggedSamples() < MIN_TAGGED_COUNT) {
+      return Collections.emptyIterator();
+    }
     while (firstMemberIndex < pool.getMemberCount() && listUntagged(firstMemberIndex).isEmpty()) {
       firstMemberIndex++;
     }
@@ -47,9 +59,25 @@ final class CourierJunk {
     };
   }
 
+  private int countTaggedSamples() {
+    int taggedCount = 0;
+    for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
+      List<JunkReport> reports =
+          pool.getReports(random.nextInt(pool.getMemberCount())).getReports(ReportKind.NORMAL);
+      if (!reports.isEmpty() && isTagged(Tampering.pickRandom(reports, random))) {
+        taggedCount++;
+      }
+    }
+    return taggedCount;
+  }
+
+  private boolean isTagged(JunkReport junk) {
+    return receipts.isTokenConflicted(junk.getFirstTokenFingerprint());
+  }
+
   private List<JunkReport> listUntagged(int memberIndex) {
     return pool.getReports(memberIndex).getReports(ReportKind.NORMAL).stream()
-        .filter(junk -> !receipts.isTokenConflicted(junk.getFirstTokenFingerprint()))
+        .filter(junk -> !isTagged(junk))
         .toList();
   }
 }
