@@ -26,6 +26,8 @@ public final class ProcessLauncher implements AutoCloseable {
             .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     // glibc otherwise gives each thread an arena of its own, and keeps what the compiler frees.
     builder.environment().put("MALLOC_ARENA_MAX", "1");
+    // Just below the compiler's 32 KiB blocks, so that freeing one returns it to the system.
+    builder.environment().put("MALLOC_MMAP_THRESHOLD_", "30000");
     Process process = builder.start();
     processes.add(process);
     if (isClosed) {

@@ -38,6 +38,10 @@ final class NodeJvms implements NodeLauncher {
       List.of(
           "-Xss256k",
           "-XX:CICompilerCount=2",
+          // A full collection compacts everything, and leaves a fifth of the heap free instead of
+          // two.
+          "-XX:MarkSweepDeadRatio=0",
+          "-XX:MinHeapFreeRatio=20",
           "-XX:+UnlockDiagnosticVMOptions",
           // A relocated class-data archive is a private copy.
           "-XX:ArchiveRelocationMode=0",
