@@ -11,10 +11,10 @@ public final class EmberSettings {
   public final SlowLinkSettings slowLink = new SlowLinkSettings();
 
   /** The allowance of an empty relay for promoted reports, as a share. */
-  public double promotedShare = 0.09;
+  public double promotedShare = 0.12;
 
   /** That allowance falls with this power of the free space. */
-  public double taperExponent = 7;
+  public double taperExponent = 8;
 
   /** It rises to its full value over this many first meetings, when junk is most of the supply. */
   public double rampMeetingCount = 25;
@@ -41,19 +41,19 @@ public final class EmberSettings {
   public double scarceTurnoverDays = 0.1;
 
   /** The part of its free space that a relay in a quiet city adds to the allowance of any tier. */
-  public double quietFraction = 0.35;
+  public double quietFraction = 0.8;
 
   /** A city is quiet if a relay's daily intake of promoted reports is far below this share. */
   public double quietDailyShare = 0.027;
 
   /** The number of meetings over which a relay comes to believe that its city is quiet. */
-  public double warmUpMeetingCount = 45;
+  public double warmUpMeetingCount = 30;
 
   /**
    * A relay adds to the allowance of any tier the part of its free space that equals the part of
    * its reports that receipts delete in this many days.
    */
-  public double drainDays = 0.6;
+  public double drainDays = 0.9;
 
   /** A daily part below this does not count for {@link #drainDays}. */
   public double minDailyDrainFraction = 0.05;
@@ -68,7 +68,7 @@ public final class EmberSettings {
   public double coverRatio = 0.4;
 
   /** The probability that a copy of an urgent report is cover. Each one has dozens of copies. */
-  public double urgentCoverProbability = 0.03;
+  public double urgentCoverProbability = 0.02;
 
   /** The age that counts as much as one handover in the ranking of ordinary reports. */
   public double daysPerHandover = 8;
