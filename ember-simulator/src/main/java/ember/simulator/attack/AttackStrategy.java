@@ -1,6 +1,6 @@
 package ember.simulator.attack;
 
-import ember.core.meeting.MeetingStatistics;
+import ember.core.meeting.Offer;
 import java.util.stream.Stream;
 
 /**
@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 interface AttackStrategy {
   static AttackStrategy createForPolicy(HostileEnvironment environment, JunkSupply supply) {
     if (environment.policyName().startsWith("ember")) {
-      return new EmberAttackStrategy(supply, environment.receiptStore());
+      return new EmberAttackStrategy(supply, environment.receiptStore(), environment.hasSlowLinks());
     }
     int hint = environment.policyName().equals("spray-and-wait") ? Integer.MAX_VALUE : 0;
     return new BaselineAttackStrategy(supply, hint);
@@ -18,6 +18,11 @@ interface AttackStrategy {
 
   /** Returns the offer hint that gets junk furthest. */
   int getOfferHint();
+
+  /** Returns the offer of {@code report}, by default as complete and with the best hint. */
+  default Offer createOffer(HostileReport report) {
+    return report.createOffer(getOfferHint(), report.sizeBytes());
+  }
 
   /** Returns the cheapest fetch after which the policy believes a claim to have stored a report. */
   HostileIntake.Blackhole getBlackhole();
@@ -32,7 +37,4 @@ interface AttackStrategy {
 
   /** Runs before each window, when the connections of the previous one are closed. */
   default void advanceWindow() {}
-
-  /** Passes the live statistics of a new connection. */
-  default void observeConnection(MeetingStatistics connection) {}
 }

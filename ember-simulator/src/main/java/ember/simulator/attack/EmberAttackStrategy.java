@@ -1,9 +1,10 @@
 package ember.simulator.attack;
 
 import ember.core.buffer.ReceiptStore;
-import ember.core.meeting.MeetingStatistics;
+import ember.core.meeting.Offer;
 import ember.core.network.ReportKind;
 import ember.core.routing.PriorityLevel;
+import ember.core.routing.SlowLinkSettings;
 import ember.core.routing.Tier;
 import java.util.Iterator;
 import java.util.List;
@@ -12,14 +13,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Attacks the ember policy and its variants. */
 final class EmberAttackStrategy implements AttackStrategy {
+  /** Just enough of a report for couriers to count it as started. */
+  private static final double RETIRED_PREFIX_SHARE = new SlowLinkSettings().minStartedFraction + 0.01;
+
   /** A peer that takes more than this many tokens' worth in one connection is likely a courier. */
   private static final int RELAY_TOKEN_COUNT = 12;
 
   private final JunkSupply supply;
+  private final boolean hasSlowLinks;
   private final LocalJunk localJunk;
   private final CourierJunk courierJunk;
 
-  EmberAttackStrategy(JunkSupply supply, ReceiptStore receipts) {
+  EmberAttackStrategy(JunkSupply supply, ReceiptStore receipts, boolean hasSlowLinks) {
+    this.hasSlowLinks = hasSlowLinks;
     this.supply = supply;
     this.localJunk = new LocalJunk(receipts);
     this.courierJunk = supply.createCourierJunk();
@@ -30,6 +36,15 @@ final class EmberAttackStrategy implements AttackStrategy {
     return PriorityLevel.encodeHint(PriorityLevel.TOP, Tier.SCARCE.getHint());
   }
 
+  /** A relay ignores an ordinary offer, and a courier follows the order of the offers. */
+  @Override
+  public Offer createOffer(HostileReport report) {
+    return localJunk.isRetired(report)
+        ? report.createOffer(
+            Tier.ORDINARY.getHint(), (long) (RETIRED_PREFIX_SHARE * report.sizeBytes()) + 1)
+        : AttackStrategy.super.createOffer(report);
+  }
+
   @Override
   public HostileIntake.Blackhole getBlackhole() {
     return HostileIntake.Blackhole.HALF;
@@ -37,9 +52,7 @@ final class EmberAttackStrategy implements AttackStrategy {
 
   @Override
   public Stream<HostileReport> drawJunk(int maxCount, boolean isFirstToPhone) {
-    List<HostileReport> localReports =
-        localJunk.listReports(
-            supply.canDoubleSpend() ? supply::drawSlowLinkJunk : () -> drawReport(null));
+    List<HostileReport> localReports = hasSlowLinks ? localJunk.listReports(this::drawLocalReport) : List.of();
     ConnectionJunk junk = new ConnectionJunk();
     // The first connection uses up the allowances of the priority classes.
     return Stream.concat(
@@ -47,6 +60,10 @@ final class EmberAttackStrategy implements AttackStrategy {
         isFirstToPhone
             ? PriorityJunk.drawReports(maxCount, junk::drawNextReport)
             : JunkSupply.generateReports(maxCount, () -> junk.drawNextReport(null)));
+  }
+
+  private @Nullable HostileReport drawLocalReport() {
+    return supply.canDoubleSpend() ? supply.drawSlowLinkJunk() : drawReport(null);
   }
 
   /** The policy spreads no junk by itself, and a single copy waits longest for a receipt. */
@@ -59,10 +76,6 @@ final class EmberAttackStrategy implements AttackStrategy {
     localJunk.advanceWindow();
   }
 
-  @Override
-  public void observeConnection(MeetingStatistics connection) {
-    localJunk.observeConnection(connection);
-  }
 
   /** Leads with junk for relays, and continues with junk for couriers while that lasts. */
   private final class ConnectionJunk {

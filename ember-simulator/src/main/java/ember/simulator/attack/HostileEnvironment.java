@@ -13,6 +13,7 @@ import ember.core.report.ManifestVerifier;
  * @param reportStore the phone's own store, for the honest reports that it replays
  * @param receiptStore the phone's own store, which tells it what junk is still worth offering
  * @param policyName the routing policy of the honest phones, whose source code the attacker knows
+ * @param hasSlowLinks the result of {@link LinkSurvey#hasSlowLinks}
  */
 public record HostileEnvironment(
     NetworkProfile profile,
@@ -22,4 +23,5 @@ public record HostileEnvironment(
     JunkPool pool,
     ReportStore reportStore,
     ReceiptStore receiptStore,
-    String policyName) {}
+    String policyName,
+ boolean hasSlowLinks) {}

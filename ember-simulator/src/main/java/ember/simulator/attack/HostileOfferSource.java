@@ -1,6 +1,5 @@
 package ember.simulator.attack;
 
-import ember.core.chunk.ChunkLayout;
 import ember.core.chunk.ChunkPayload;
 import ember.core.chunk.ChunkSource;
 import ember.core.crypto.VerificationException;
@@ -15,15 +14,15 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Offers hostile reports as they are drawn, each as complete and with the best hint. */
+/** Offers hostile reports as they are drawn. */
 final class HostileOfferSource implements OfferSource {
   private final Iterator<HostileReport> reports;
-  private final int hint;
+  private final AttackStrategy strategy;
   private final Map<ReportId, HostileReport> offered = new HashMap<>();
 
-  HostileOfferSource(Iterator<HostileReport> reports, int hint) {
+  HostileOfferSource(Iterator<HostileReport> reports, AttackStrategy strategy) {
     this.reports = reports;
-    this.hint = hint;
+    this.strategy = strategy;
   }
 
   @Override
@@ -31,9 +30,7 @@ final class HostileOfferSource implements OfferSource {
     while (reports.hasNext()) {
       HostileReport report = reports.next();
       if (offered.putIfAbsent(report.id(), report) == null) {
-        long sizeBytes = report.sizeBytes();
-        return new Offer(
-            report.id(), sizeBytes, report.kind(), hint, ChunkLayout.getAllChunks(sizeBytes));
+        return strategy.createOffer(report);
       }
     }
     return null;

@@ -1,5 +1,7 @@
 package ember.simulator.attack;
 
+import ember.core.chunk.ChunkLayout;
+import ember.core.meeting.Offer;
 import ember.core.chunk.ChunkSource;
 import ember.core.network.ReportKind;
 import ember.core.report.PaidManifest;
@@ -20,6 +22,11 @@ record HostileReport(
     Supplier<ChunkSource> chunks,
     int maxChunkCount) {
   static final int ALL_CHUNKS = Integer.MAX_VALUE;
+
+  /** Returns an offer of the chunks that hold the first {@code prefixBytes}. */
+  Offer createOffer(int hint, long prefixBytes) {
+    return new Offer(id, sizeBytes, kind, hint, ChunkLayout.getAllChunks(prefixBytes));
+  }
 
   HostileReport withManifest(PaidManifest replacement) {
     return new HostileReport(id, sizeBytes, kind, () -> replacement, chunks, maxChunkCount);

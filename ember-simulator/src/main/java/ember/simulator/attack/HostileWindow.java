@@ -111,7 +111,7 @@ public final class HostileWindow {
             attack == Attack.REPLAY || attack == Attack.FORGED_RECEIPTS
                 ? phone.requestForger
                 : RequestLog.NONE,
-            new HostileOfferSource(offers.iterator(), phone.strategy.getOfferHint()),
+            new HostileOfferSource(offers.iterator(), phone.strategy),
             new HostileIntake(isCopying ? phone.replayCache : null, blackhole, peerReportIds),
             environment.manifestVerifier(),
             environment.receiptVerifier(),
@@ -121,7 +121,6 @@ public final class HostileWindow {
             meeting,
             attack == null ? List::of : createFinalMessages(attack),
             attack == Attack.STALL);
-    phone.strategy.observeConnection(meeting.getStatistics());
     if (attack == Attack.REPLAY) {
       phone.recordedMessages = endpoint.getRecordedMessages();
     }

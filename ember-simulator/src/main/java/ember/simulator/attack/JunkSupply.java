@@ -24,7 +24,8 @@ final class JunkSupply {
   /** Bounds the search for junk that is neither receipted nor tagged. */
   private static final int MAX_DRAWS = 64;
 
-  private static final int SLOW_LINK_TOKEN_COUNT = 2;
+  private static final double MIN_SLOW_LINK_TOKEN_COUNT = 2;
+  private static final double MAX_SLOW_LINK_TOKEN_COUNT = 4;
 
   private final HostileEnvironment environment;
   private final JunkFactory factory;
@@ -119,13 +120,19 @@ final class JunkSupply {
   }
 
   /**
-   * Returns fresh junk of the size that an ember courier prefers on a slow link, or null if the
-   * draws find no tokens for it.
+   * Returns fresh junk for slow links, or null if the draws find no tokens for it. Its sizes span
+   * those that couriers finish. It is urgent while untagged urgent tokens can pay for it.
    */
   @Nullable HostileReport drawSlowLinkJunk() {
-    long sizeBytes = SLOW_LINK_TOKEN_COUNT * environment.profile().getTokenBytes();
+    double tokenCount = MIN_SLOW_LINK_TOKEN_COUNT + random.nextDouble() * (MAX_SLOW_LINK_TOKEN_COUNT - MIN_SLOW_LINK_TOKEN_COUNT);
+    long sizeBytes = (long) (tokenCount * getTokenBytes());
+    HostileReport urgent = drawSizedJunk(ReportKind.URGENT, sizeBytes);
+    return urgent != null ? urgent : drawSizedJunk(ReportKind.NORMAL, sizeBytes);
+  }
+
+  private @Nullable HostileReport drawSizedJunk(ReportKind kind, long sizeBytes) {
     for (int i = 0; i < MAX_DRAWS; i++) {
-      JunkReport junk = drawJunk(ReportKind.NORMAL);
+      JunkReport junk = drawJunk(kind);
       if (junk != null && junk.getReport().sizeBytes() >= sizeBytes && !isTagged(junk)) {
         return factory.spendOnSmallerReport(junk, sizeBytes, random).getReport();
       }

@@ -1,61 +1,69 @@
 package ember.simulator.attack;
 
 import ember.core.buffer.ReceiptStore;
-import ember.core.meeting.MeetingStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The junk that one hostile phone offers first to every peer for a while. It then has many copies
+ * The junk that one hostile phone offers first to every peer for a period. It then has many copies
  * in one district, as evidence does, and so gains from a courier's preference for started reports.
  * That preference matters only where links are slow; elsewhere junk does more harm as single
  * copies.
+ *
+ * <p>When its period ends, a report is retired. Couriers are then offered only a prefix of it, so
+ * that they fetch the rest from honest relays, in link time that the attacker does not have.
  */
 final class LocalJunk {
   private static final int REPORT_COUNT = 8;
-  private static final int WINDOW_COUNT = 24;
+  private static final int PERIOD_WINDOW_COUNT = 24;
 
-  /** Links count as slow until peers have taken more than this in each of several windows. */
-  private static final long SLOW_LINK_BYTES = 12_000_000;
+  /** Relays take the leading reports of a period, so the others have few copies. */
+  private static final int RETIRED_COUNT_PER_PERIOD = 2;
 
-  private static final int MIN_FAST_WINDOW_COUNT = 3;
+  private static final int MAX_RETIRED_COUNT = 16;
 
   private final ReceiptStore receipts;
   private final List<HostileReport> reports = new ArrayList<>();
-  private final List<MeetingStatistics> connections = new ArrayList<>();
-  private int fastWindowCount;
+
+  /** Newest first. */
+  private List<HostileReport> retiredReports = List.of();
+
   private int windowCount;
 
   LocalJunk(ReceiptStore receipts) {
     this.receipts = receipts;
   }
 
-  void observeConnection(MeetingStatistics connection) {
-    connections.add(connection);
-  }
-
   void advanceWindow() {
-    long sentBytes = connections.stream().mapToLong(MeetingStatistics::getSentChunkBytes).sum();
-    fastWindowCount += sentBytes > SLOW_LINK_BYTES ? 1 : 0;
-    connections.clear();
-    if (++windowCount % WINDOW_COUNT == 0) {
+    Stream<HostileReport> retired = retiredReports.stream();
+    if (++windowCount % PERIOD_WINDOW_COUNT == 0) {
+      retired =
+          Stream.concat(List.copyOf(reports).stream().limit(RETIRED_COUNT_PER_PERIOD), retired);
       reports.clear();
     }
-    reports.removeIf(report -> receipts.findBatch(report.id()) != null);
+    retiredReports = retired.filter(report -> !isDelivered(report)).limit(MAX_RETIRED_COUNT).toList();
+    reports.removeIf(this::isDelivered);
   }
 
+  private boolean isDelivered(HostileReport report) {
+    return receipts.findBatch(report.id()) != null;
+  }
+
+  boolean isRetired(HostileReport report) {
+    return retiredReports.stream().anyMatch(retired -> retired.id().equals(report.id()));
+  }
+
+  /** Returns the retired reports, and then those of this period. */
   List<HostileReport> listReports(Supplier<@Nullable HostileReport> supplier) {
-    if (fastWindowCount >= MIN_FAST_WINDOW_COUNT) {
-      return List.of();
-    }
     for (int count = reports.size(); count < REPORT_COUNT; count++) {
       HostileReport report = supplier.get();
       if (report != null) {
         reports.add(report);
       }
     }
-    return List.copyOf(reports);
+    return Stream.concat(retiredReports.stream(), reports.stream()).toList();
   }
 }

@@ -4,6 +4,7 @@ import ember.core.network.ReportKind;
 import ember.core.routing.RoutingPolicy;
 import ember.core.token.Token;
 import ember.simulator.attack.JunkPool;
+import ember.simulator.attack.LinkSurvey;
 import ember.simulator.baseline.Policies;
 import ember.simulator.checker.SignedReceipts;
 import ember.simulator.checker.ViolationLog;
@@ -32,6 +33,7 @@ final class World {
   final CaptureRegistry captures;
   final ViolationLog violations = new ViolationLog();
   final JunkPool junkPool;
+  final boolean hasSlowLinks;
   final ReceiptSpread receiptSpread = new ReceiptSpread(this);
 
   World(Scenario scenario, SimulationOptions options) {
@@ -45,6 +47,7 @@ final class World {
             TokenSizing.createProfileBuilder(scenario),
             scenario.phones().size(),
             new SeededRandom(seed, NETWORK_STREAM_INDEX));
+    hasSlowLinks = LinkSurvey.hasSlowLinks(scenario.meetings(), network.getProfile().getTokenBytes());
     captures = new CaptureRegistry(scenario.captures().size());
     int[] hostileIndexes =
         IntStream.range(0, scenario.phones().size())

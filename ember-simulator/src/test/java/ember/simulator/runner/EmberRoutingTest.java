@@ -92,6 +92,26 @@ final class EmberRoutingTest {
     assertThat(listStatuses(script.runChecked(policyName))).last().hasToString(expectedStatus);
   }
 
+  /** Only an attacker that has retired junk sends prefixes, which the courier then finishes. */
+  @ParameterizedTest
+  @CsvSource({"20, SAVED", "30, PENDING"})
+  void prefixOfRelayedJunkDivertsACourierOnSlowLinks(int windowCount, String expectedStatus) {
+    int hostile = script.addHostilePhone("paid-junk+double-spend");
+    for (int hour = 1; hour <= 5; hour++) {
+      script.addCapture((hour - 0.5) * HOUR, reporter, MB);
+      script.addMeeting(hour * HOUR, 30, reporter, courier, BLUETOOTH_RATE);
+    }
+    for (int window = 0; window < windowCount; window++) {
+      script.addMeeting(6 * HOUR + 600 * window, 40, hostile, relay, BLUETOOTH_RATE);
+    }
+    script.addCapture(12 * HOUR, relay, 2 * MB);
+    script.addMeeting(13 * HOUR, 0.2 * windowCount + 0.5, hostile, courier, BLUETOOTH_RATE);
+    script.addMeeting(14 * HOUR, 20, relay, courier, BLUETOOTH_RATE);
+    script.addMeeting(15 * HOUR, courier, SERVER);
+
+    assertThat(listStatuses(script.runChecked("ember"))).last().hasToString(expectedStatus);
+  }
+
   @Test
   void savesMoreThanEpidemicUnderAttackAndAccountsForTheRest() {
     GeneratorOptions city = Preset.DISTRICT.createOptions();

@@ -2,6 +2,7 @@ package ember.testbed.control;
 
 import com.google.protobuf.ByteString;
 import ember.core.crypto.Sha256;
+import ember.simulator.attack.LinkSurvey;
 import ember.simulator.scenario.Attack;
 import ember.simulator.scenario.Micros;
 import ember.simulator.scenario.Role;
@@ -144,6 +145,7 @@ public final class PhoneController extends NodeController {
         AttackSettings.newBuilder()
             .setAttacks(Attack.formatSet(state.attacks()))
             .setPoolDirectory(context.directory().getPoolDirectory().toString())
+            .setHasSlowLinks(LinkSurvey.hasSlowLinks(context.scenario().meetings(), context.profile().getTokenBytes()))
             .setPoolMemberCount(countHostilePhones(phones));
     if (phones.get(node).role() == Role.HOSTILE) {
       settings.setPoolMemberIndex(countHostilePhones(phones.subList(0, node)));
