@@ -20,6 +20,7 @@ public final class EmberPolicy implements RoutingPolicy {
   private static final byte STATE_VERSION = 2;
 
   private final LinkHistory links = new LinkHistory();
+  private final SlowLinkRules slowLinks;
   private final OfferRanking ranking;
   private final CoverSelector cover;
   private final IntakeAllowance allowance;
@@ -32,7 +33,7 @@ public final class EmberPolicy implements RoutingPolicy {
 
   EmberPolicy(EmberSettings settings, BufferView buffer, Random random, ByteString savedState) {
     ranking = new OfferRanking(settings, buffer, links, random);
-    SlowLinkRules slowLinks = new SlowLinkRules(settings.slowLink, buffer, links);
+    slowLinks = new SlowLinkRules(settings.slowLink, buffer, links);
     cover = new CoverSelector(settings, buffer, slowLinks, random);
     allowance = new IntakeAllowance(settings, buffer, links, random);
     if (buffer.getRole() == PhoneRole.COURIER) {
@@ -48,6 +49,10 @@ public final class EmberPolicy implements RoutingPolicy {
 
   LinkHistory getLinks() {
     return links;
+  }
+
+  SlowLinkRules getSlowLinkRules() {
+    return slowLinks;
   }
 
   private void readState(ByteBuffer input) {

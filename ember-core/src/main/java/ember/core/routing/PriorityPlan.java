@@ -25,6 +25,7 @@ final class PriorityPlan implements FetchPlan {
   private final PriorityBudget budget;
   private final FetchPlan normalPlan;
   private final BooleanSupplier isLinkSlow;
+  private final boolean prefersUrgent;
   private final Deque<Candidate> previews = new ArrayDeque<>();
   private final Deque<Candidate> fullReports = new ArrayDeque<>();
   private boolean hasMoreOffers;
@@ -34,11 +35,16 @@ final class PriorityPlan implements FetchPlan {
   private int lastPreviewLevel = PriorityLevel.TOP;
 
   PriorityPlan(
-      BufferView buffer, PriorityBudget budget, FetchPlan normalPlan, BooleanSupplier isLinkSlow) {
+      BufferView buffer,
+      PriorityBudget budget,
+      FetchPlan normalPlan,
+      BooleanSupplier isLinkSlow,
+      boolean prefersUrgent) {
     this.buffer = buffer;
     this.budget = budget;
     this.normalPlan = normalPlan;
     this.isLinkSlow = isLinkSlow;
+    this.prefersUrgent = prefersUrgent;
   }
 
   @Override
@@ -97,7 +103,7 @@ final class PriorityPlan implements FetchPlan {
       Offer offer = candidate.offer();
       int level = PriorityLevel.getHintLevel(offer.hint());
       if (offer.kind() == ReportKind.URGENT
-          && isCourier()
+          && prefersUrgent
           && level > 0
           && !isLinkSlow.getAsBoolean()
           && budget.trySpendUrgent(candidate)) {

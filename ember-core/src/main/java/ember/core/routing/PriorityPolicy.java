@@ -57,7 +57,8 @@ public final class PriorityPolicy implements RoutingPolicy {
         buffer,
         budget,
         normal.createPlan(meeting),
-        () -> normal.getLinks().isUnusuallySlow(meeting));
+        () -> normal.getLinks().isUnusuallySlow(meeting),
+        buffer.getRole() == PhoneRole.COURIER && !normal.getSlowLinkRules().finishesBeforeUrgent());
   }
 
   @Override

@@ -53,6 +53,11 @@ final class SlowLinkRules {
     return settings.coverProbability * (1 + ratio * ratio);
   }
 
+  /** Senders offer urgent reports first, so they still precede the other new ones. */
+  boolean finishesBeforeUrgent() {
+    return settings.finishesBeforeUrgent && isActive();
+  }
+
   boolean offersSmallestFirst() {
     return settings.offersSmallestFirst && isActive();
   }

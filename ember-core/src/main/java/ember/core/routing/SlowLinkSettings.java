@@ -32,6 +32,9 @@ public final class SlowLinkSettings {
   /** Whether promoted reports are offered smallest first. */
   public boolean offersSmallestFirst = true;
 
+  /** Whether a courier finishes started reports before it starts urgent ones. */
+  public boolean finishesBeforeUrgent = true;
+
   /** A courier gives priority to finishing a report once this part of it has been fetched. */
   public double minStartedFraction = 0.2;
 }

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 interface AttackStrategy {
   static AttackStrategy createForPolicy(HostileEnvironment environment, JunkSupply supply) {
     if (environment.policyName().startsWith("ember")) {
-      return new EmberAttackStrategy(supply, environment.receiptStore(), environment.hasSlowLinks());
+      return new EmberAttackStrategy(
+          supply, environment.receiptStore(), environment.hasSlowLinks());
     }
     int hint = environment.policyName().equals("spray-and-wait") ? Integer.MAX_VALUE : 0;
     return new BaselineAttackStrategy(supply, hint);

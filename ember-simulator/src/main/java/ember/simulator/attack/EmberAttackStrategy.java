@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** Attacks the ember policy and its variants. */
 final class EmberAttackStrategy implements AttackStrategy {
   /** Just enough of a report for couriers to count it as started. */
-  private static final double RETIRED_PREFIX_SHARE = new SlowLinkSettings().minStartedFraction + 0.01;
+  private static final double RETIRED_PREFIX_SHARE =
+      new SlowLinkSettings().minStartedFraction + 0.01;
 
   /** A peer that takes more than this many tokens' worth in one connection is likely a courier. */
   private static final int RELAY_TOKEN_COUNT = 12;
@@ -52,7 +53,8 @@ final class EmberAttackStrategy implements AttackStrategy {
 
   @Override
   public Stream<HostileReport> drawJunk(int maxCount, boolean isFirstToPhone) {
-    List<HostileReport> localReports = hasSlowLinks ? localJunk.listReports(this::drawLocalReport) : List.of();
+    List<HostileReport> localReports =
+        hasSlowLinks ? localJunk.listReports(this::drawLocalReport) : List.of();
     ConnectionJunk junk = new ConnectionJunk();
     // The first connection uses up the allowances of the priority classes.
     return Stream.concat(
@@ -75,7 +77,6 @@ final class EmberAttackStrategy implements AttackStrategy {
   public void advanceWindow() {
     localJunk.advanceWindow();
   }
-
 
   /** Leads with junk for relays, and continues with junk for couriers while that lasts. */
   private final class ConnectionJunk {

@@ -24,4 +24,4 @@ public record HostileEnvironment(
     ReportStore reportStore,
     ReceiptStore receiptStore,
     String policyName,
- boolean hasSlowLinks) {}
+    boolean hasSlowLinks) {}

@@ -1,8 +1,8 @@
 package ember.simulator.attack;
 
 import ember.core.chunk.ChunkLayout;
-import ember.core.meeting.Offer;
 import ember.core.chunk.ChunkSource;
+import ember.core.meeting.Offer;
 import ember.core.network.ReportKind;
 import ember.core.report.PaidManifest;
 import ember.core.report.ReportId;

@@ -124,7 +124,9 @@ final class JunkSupply {
    * those that couriers finish. It is urgent while untagged urgent tokens can pay for it.
    */
   @Nullable HostileReport drawSlowLinkJunk() {
-    double tokenCount = MIN_SLOW_LINK_TOKEN_COUNT + random.nextDouble() * (MAX_SLOW_LINK_TOKEN_COUNT - MIN_SLOW_LINK_TOKEN_COUNT);
+    double tokenCount =
+        MIN_SLOW_LINK_TOKEN_COUNT
+            + random.nextDouble() * (MAX_SLOW_LINK_TOKEN_COUNT - MIN_SLOW_LINK_TOKEN_COUNT);
     long sizeBytes = (long) (tokenCount * getTokenBytes());
     HostileReport urgent = drawSizedJunk(ReportKind.URGENT, sizeBytes);
     return urgent != null ? urgent : drawSizedJunk(ReportKind.NORMAL, sizeBytes);

@@ -14,7 +14,11 @@ public final class LinkSurvey {
   public static boolean hasSlowLinks(MeetingTable meetings, long tokenBytes) {
     return IntStream.range(0, meetings.size())
             .filter(index -> !meetings.isServerVisit(index))
-            .map(index -> meetings.getCapacityBytes(index) < SLOW_MEETING_TOKEN_COUNT * tokenBytes ? 1 : 0)
+            .map(
+                index ->
+                    meetings.getCapacityBytes(index) < SLOW_MEETING_TOKEN_COUNT * tokenBytes
+                        ? 1
+                        : 0)
             .average()
             .orElse(0)
         > 0.75;

@@ -44,7 +44,8 @@ final class LocalJunk {
           Stream.concat(List.copyOf(reports).stream().limit(RETIRED_COUNT_PER_PERIOD), retired);
       reports.clear();
     }
-    retiredReports = retired.filter(report -> !isDelivered(report)).limit(MAX_RETIRED_COUNT).toList();
+    retiredReports =
+        retired.filter(report -> !isDelivered(report)).limit(MAX_RETIRED_COUNT).toList();
     reports.removeIf(this::isDelivered);
   }
 

@@ -128,7 +128,8 @@ final class SimulatedPhone extends SimulatedNode {
             world.junkPool,
             disk.reports(),
             disk.receipts(),
-            world.options.policyName, world.hasSlowLinks);
+            world.options.policyName,
+            world.hasSlowLinks);
     List<Token> ownTokens = disk.wallet().copyWallet().removeAllTokens();
     hostileProcess = new HostilePhone(attacks, ownTokens, environment, random);
   }

@@ -47,7 +47,8 @@ final class World {
             TokenSizing.createProfileBuilder(scenario),
             scenario.phones().size(),
             new SeededRandom(seed, NETWORK_STREAM_INDEX));
-    hasSlowLinks = LinkSurvey.hasSlowLinks(scenario.meetings(), network.getProfile().getTokenBytes());
+    hasSlowLinks =
+        LinkSurvey.hasSlowLinks(scenario.meetings(), network.getProfile().getTokenBytes());
     captures = new CaptureRegistry(scenario.captures().size());
     int[] hostileIndexes =
         IntStream.range(0, scenario.phones().size())

@@ -97,6 +97,8 @@ final class EmberRoutingTest {
   @CsvSource({"20, SAVED", "30, PENDING"})
   void prefixOfRelayedJunkDivertsACourierOnSlowLinks(int windowCount, String expectedStatus) {
     int hostile = script.addHostilePhone("paid-junk+double-spend");
+    // Sets the token size, and with it the size of junk, to that of the presets.
+    script.addCapture(0, script.addPhone(Role.HONEST), 70 * MB);
     for (int hour = 1; hour <= 5; hour++) {
       script.addCapture((hour - 0.5) * HOUR, reporter, MB);
       script.addMeeting(hour * HOUR, 30, reporter, courier, BLUETOOTH_RATE);

@@ -145,7 +145,9 @@ public final class PhoneController extends NodeController {
         AttackSettings.newBuilder()
             .setAttacks(Attack.formatSet(state.attacks()))
             .setPoolDirectory(context.directory().getPoolDirectory().toString())
-            .setHasSlowLinks(LinkSurvey.hasSlowLinks(context.scenario().meetings(), context.profile().getTokenBytes()))
+            .setHasSlowLinks(
+                LinkSurvey.hasSlowLinks(
+                    context.scenario().meetings(), context.profile().getTokenBytes()))
             .setPoolMemberCount(countHostilePhones(phones));
     if (phones.get(node).role() == Role.HOSTILE) {
       settings.setPoolMemberIndex(countHostilePhones(phones.subList(0, node)));

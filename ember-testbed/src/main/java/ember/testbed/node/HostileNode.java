@@ -75,7 +75,8 @@ final class HostileNode implements RadioNode {
                 tokenPool::readTokens),
             storage.getReports(),
             storage.getReceipts(),
-            start.getPhone().getPolicy(), attack.getHasSlowLinks());
+            start.getPhone().getPolicy(),
+            attack.getHasSlowLinks());
     hostilePhone =
         new HostilePhone(
             Attack.parseSet(attack.getAttacks()),
