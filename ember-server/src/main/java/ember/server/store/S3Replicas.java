@@ -7,10 +7,12 @@ import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -31,12 +33,19 @@ final class S3Replicas {
   /** For this long after a failed request, an endpoint is tried only after the others. */
   private static final long DEMOTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /**
+   * A Garage node reads from its nearest peer first, and for over a minute even if that peer hangs.
+   * The other survivor may have a different nearest peer, and so answer without the RPC timeout.
+   */
+  private static final long SLOW_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
   /** The result of each endpoint that answered, and the error of each other one. */
   record Responses<T>(Collection<T> results, Map<S3Endpoint, String> errors) {}
 
   private final S3Settings settings;
   private final List<S3Endpoint> endpoints;
   private final Map<S3Endpoint, Long> failureNanos = new ConcurrentHashMap<>();
+  private final Set<S3Endpoint> slowEndpoints = ConcurrentHashMap.newKeySet();
   private final ParallelIo parallelIo =
       new ParallelIo(Executors.newCachedThreadPool(DaemonThreads.createFactory("ember-replica")));
 
@@ -68,6 +77,9 @@ final class S3Replicas {
       throws IOException {
     List<S3Endpoint> order = new ArrayList<>(endpoints);
     order.removeIf(endpoint -> isDemoted(endpoint) || !endpoint.getLiveness().isResponsive());
+    if (!areAllResponsive()) {
+      order.sort(Comparator.comparing(Set.copyOf(slowEndpoints)::contains));
+    }
     endpoints.stream().filter(endpoint -> !order.contains(endpoint)).forEach(order::add);
     for (int attempt = 0; ; attempt++) {
       S3Endpoint endpoint = order.get(attempt % order.size());
@@ -104,7 +116,7 @@ final class S3Replicas {
           endpoint -> {
             try {
               if (endpoint.getLiveness().isResponsive()) {
-                results.add(endpoint.sendRequest(request, () -> false));
+                results.add(sendTimedRequest(endpoint, request));
               } else {
                 errors.put(endpoint, "failed at " + endpoint + ": it does not respond");
               }
@@ -117,6 +129,22 @@ final class S3Replicas {
       results.add(sendToAny(key, request));
     }
     return new Responses<>(results, errors);
+  }
+
+  private <T> T sendTimedRequest(S3Endpoint endpoint, Function<S3Client, T> request)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    T result = endpoint.sendRequest(request, () -> false);
+    if (System.nanoTime() - startNanos > SLOW_READ_NANOS) {
+      slowEndpoints.add(endpoint);
+    } else {
+      slowEndpoints.remove(endpoint);
+    }
+    return result;
+  }
+
+  boolean areAllResponsive() {
+    return endpoints.stream().allMatch(endpoint -> endpoint.getLiveness().isResponsive());
   }
 
   /** Returns a request that opens an object, or yields nothing if the endpoint lacks it. */

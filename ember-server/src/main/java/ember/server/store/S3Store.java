@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -114,11 +115,9 @@ public final class S3Store implements ObjectStore {
 
   /** With a hung node, each write first idles for Garage's RPC timeout, so more must overlap. */
   private int computePermitCount(long sizeBytes) {
-    boolean isHealthy =
-        replicas.getEndpoints().stream().allMatch(node -> node.getLiveness().isResponsive());
     int blockPermitCount =
         (int) (Math.min(sizeBytes, MAX_IN_FLIGHT_BYTES_PER_FILE) / BYTES_PER_PERMIT);
-    return Math.max(blockPermitCount, isHealthy ? SMALL_FILE_PERMIT_COUNT : 1);
+    return Math.max(blockPermitCount, replicas.areAllResponsive() ? SMALL_FILE_PERMIT_COUNT : 1);
   }
 
   private void putBody(String key, RequestBody body) throws IOException {
@@ -176,7 +175,7 @@ public final class S3Store implements ObjectStore {
   public InputStream openObject(String key) throws IOException {
     Optional<ResponseInputStream<GetObjectResponse>> body =
         replicas.sendToAny(key, replicas.createGet(key));
-    if (body.isEmpty() && replicas.getEndpoints().size() > 1) {
+    if (body.isEmpty() && !isOneEndpointEnough()) {
       body = openAtEveryEndpoint(key);
     }
     if (body.isEmpty()) {
@@ -203,7 +202,10 @@ public final class S3Store implements ObjectStore {
   public List<String> listNames(String directory, String namePrefix) throws IOException {
     String prefix = directory.isEmpty() ? "" : directory + "/";
     Function<S3Client, List<String>> request = client -> listPages(client, prefix, namePrefix);
-    S3Replicas.Responses<List<String>> responses = replicas.sendToAll(prefix, request);
+    S3Replicas.Responses<List<String>> responses =
+        isOneEndpointEnough()
+            ? new S3Replicas.Responses<>(List.of(replicas.sendToAny(prefix, request)), Map.of())
+            : replicas.sendToAll(prefix, request);
     while (!isConfirmed(prefix, responses)) {
       responses = replicas.sendToAll(prefix, request);
     }
@@ -216,6 +218,11 @@ public final class S3Store implements ObjectStore {
   /** Returns whether the object belongs to this class, so that no listing or backup has it. */
   static boolean isInternalKey(String key) {
     return key.startsWith(BARRIER_PREFIX) || key.endsWith(ReadLeases.KEY_SUFFIX);
+  }
+
+  /** With one of three nodes down, each survivor's read quorum includes the other. */
+  private boolean isOneEndpointEnough() {
+    return replicas.getEndpoints().size() == 1 || (leases == null && !replicas.areAllResponsive());
   }
 
   private boolean isConfirmed(String key, S3Replicas.Responses<?> responses) throws IOException {
