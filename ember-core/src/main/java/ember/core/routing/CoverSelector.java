@@ -1,7 +1,6 @@
 package ember.core.routing;
 
 import ember.core.meeting.Offer;
-import ember.core.network.ReportKind;
 import java.nio.ByteBuffer;
 import java.util.Random;
 
@@ -57,9 +56,6 @@ final class CoverSelector {
     if (drawsBySize()) {
       return drawState(slowLinks.computeCoverProbability(offer.sizeBytes()));
     }
-    if (offer.kind() == ReportKind.URGENT) {
-      return drawState(settings.urgentCoverProbability);
-    }
     double unitBytes = UNIT_SHARE * buffer.getCapacityBytes();
     long nowMillis = buffer.getElapsedMillis();
     if (nowMillis >= pendingUntilMillis) {
@@ -84,9 +80,6 @@ final class CoverSelector {
 
   /** Only a complete report spends credit, so transfers that never end cannot use it up. */
   void recordCompletion(HeldReport report) {
-    if (report.getSummary().kind() != ReportKind.NORMAL) {
-      return;
-    }
     double sizeBytes = (double) report.getSummary().sizeBytes();
     if (report.isOwn()) {
       creditBytes += buffer.getRole() == PhoneRole.COURIER ? sizeBytes : 0;

@@ -67,9 +67,6 @@ public final class EmberSettings {
    */
   public double coverRatio = 0.4;
 
-  /** The probability that a copy of an urgent report is cover. Each one has dozens of copies. */
-  public double urgentCoverProbability = 0.02;
-
   /** The age that counts as much as one handover in the ranking of ordinary reports. */
   public double daysPerHandover = 8;
 

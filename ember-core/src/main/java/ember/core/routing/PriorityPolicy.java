@@ -47,7 +47,7 @@ public final class PriorityPolicy implements RoutingPolicy {
 
   @Override
   public Iterator<HeldReport> rankOffers() {
-    return ranking.rankOffers(normal);
+    return ranking.rankOffers(normal.rankOffers());
   }
 
   @Override
@@ -74,8 +74,7 @@ public final class PriorityPolicy implements RoutingPolicy {
   @Override
   public int computeHint(HeldReport report) {
     int normalHint = isPreview(report) ? 0 : normal.computeHint(report);
-    if (PriorityRanking.isPromotedUrgent(report)) {
-      // It is copied for as long as it has no receipt, out of the allowance that junk gets anyway.
+    if (PriorityRanking.isUncopiedUrgent(report)) {
       normalHint = Tier.SCARCE.getHint();
     }
     return PriorityLevel.encodeHint(ranking.computeLevel(report), normalHint);

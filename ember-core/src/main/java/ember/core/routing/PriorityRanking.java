@@ -84,8 +84,16 @@ final class PriorityRanking {
    * Hostile phones make all their junk urgent, so the flag counts only on own reports and their
    * cover.
    */
-  static boolean isPromotedUrgent(HeldReport report) {
+  private static boolean isPromotedUrgent(HeldReport report) {
     return report.getSummary().kind() == ReportKind.URGENT && OfferRanking.isPromoted(report);
+  }
+
+  /**
+   * Returns whether {@code report} goes ahead of any backlog for its first copy. More copies than a
+   * normal report gets would need more cover, which is mostly urgent junk.
+   */
+  static boolean isUncopiedUrgent(HeldReport report) {
+    return isPromotedUrgent(report) && report.getHandoverCount() == 0;
   }
 
   private int computePreviewLevel(HeldReport preview) {
@@ -99,29 +107,21 @@ final class PriorityRanking {
         : 0;
   }
 
-  /**
-   * Orders requested reports, those with no second copy, urgent ones and the rest, and merges in
-   * the previews.
-   */
-  Iterator<HeldReport> rankOffers(RoutingPolicy normalPolicy) {
-    Iterator<HeldReport> normalRanking = normalPolicy.rankOffers();
+  /** Orders requested reports, uncopied urgent ones and the rest, and merges in the previews. */
+  Iterator<HeldReport> rankOffers(Iterator<HeldReport> normalRanking) {
     List<HeldReport> requested = new ArrayList<>();
-    List<HeldReport> scarce = new ArrayList<>();
     List<HeldReport> urgent = new ArrayList<>();
     List<HeldReport> normal = new ArrayList<>();
     while (normalRanking.hasNext()) {
       HeldReport report = normalRanking.next();
       if (buffer.isRequested(report.getSummary().id())) {
         requested.add(report);
-      } else if (normalPolicy.computeHint(report) == Tier.SCARCE.getHint() && normal.isEmpty()) {
-        scarce.add(isPromotedUrgent(report) ? 0 : scarce.size(), report);
       } else {
-        (isPromotedUrgent(report) ? urgent : normal).add(report);
+        (isUncopiedUrgent(report) ? urgent : normal).add(report);
       }
     }
     Collections.shuffle(requested, random);
     int leadingCount = requested.size() + LEADING_NORMAL_COUNT;
-    requested.addAll(scarce);
     requested.addAll(urgent);
     requested.addAll(normal);
     return mergeRankings(requested.iterator(), leadingCount, rankPreviews());

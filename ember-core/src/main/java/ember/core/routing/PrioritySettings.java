@@ -13,7 +13,7 @@ public final class PrioritySettings {
   public int[] previewAllowances = {8, 12, 4, 1};
 
   /** The probability that a copy of a preview keeps the top level, as cover for reporters. */
-  public double previewCoverProbability = 0.03;
+  public double previewCoverProbability = 0.1;
 
   public double relayPreviewShare = 0.1;
 

@@ -80,7 +80,7 @@ class RelayIntakeTest {
   @Test
   void takesOrdinaryReportsFreelyOnlyInAQuietCity() {
     relay.recordLinkHistory(WIFI_BYTES_PER_SECOND);
-    assertThat(relay.offerReports(40, MB, Tier.ORDINARY)).isLessThan(7 * MB);
+    assertThat(relay.offerReports(300, MB, Tier.ORDINARY)).isLessThan(20 * MB);
 
     for (int i = 0; i < 5; i++) {
       relay.recordLinkHistory(WIFI_BYTES_PER_SECOND);
@@ -90,7 +90,19 @@ class RelayIntakeTest {
     assertThat(relay.offerReports(40, MB, Tier.ORDINARY)).isLessThan(3 * MB);
 
     relay.advanceHours(10 * 24);
-    assertThat(relay.offerReports(40, MB, Tier.ORDINARY)).isGreaterThan(10 * MB);
+    assertThat(relay.offerReports(300, MB, Tier.ORDINARY)).isGreaterThan(100 * MB);
+  }
+
+  @Test
+  void takesOrdinaryReportsFreelyWhileReceiptsDrainTheBuffer() {
+    relay.recordLinkHistory(WIFI_BYTES_PER_SECOND);
+    measureMeanIntakeBytes(MB, Tier.PROMOTED);
+    relay.advanceHours(6);
+    assertThat(relay.offerReports(300, MB, Tier.ORDINARY)).isZero();
+
+    relay.policy.recordReceipt(relay.addRelayedReport(40 * MB));
+
+    assertThat(relay.offerReports(300, MB, Tier.ORDINARY)).isGreaterThan(100 * MB);
   }
 
   @Test

@@ -66,7 +66,7 @@ final class ExposureAccount {
       countOffer(Signal.ANY, true, ownBit);
       countOffer(Signal.SCARCE, tier == Tier.SCARCE, ownBit);
       countOffer(Signal.PROMOTED, tier == Tier.PROMOTED, ownBit);
-      countOffer(Signal.URGENT, tier == Tier.SCARCE && offer.kind() == ReportKind.URGENT, ownBit);
+      countOffer(Signal.URGENT, tier != Tier.ORDINARY && offer.kind() == ReportKind.URGENT, ownBit);
       countOffer(Signal.FIRST_IN_ORDER, index == 0, ownBit);
       firstOffers.accumulateAndGet(captureIndex, 2 * timeMicros + ownBit, Math::min);
     }
