@@ -21,6 +21,7 @@ import ember.testbed.timeline.Event.FaultEvent;
 import ember.testbed.timeline.Event.FinishEvent;
 import ember.testbed.timeline.Event.MeetingEvent;
 import java.io.IOException;
+import java.util.Locale;
 
 /** Carries out events. The initiator's shard shapes a meeting, and the responder's relays it. */
 record EventDriver(
@@ -29,7 +30,8 @@ record EventDriver(
     LocalNodes nodes,
     Originals originals,
     ShardClient shardClient,
-    MeetingRelay relay) {
+    MeetingRelay relay,
+    RunListener listener) {
 
   void runEvent(int eventIndex, Event event) throws IOException {
     if (event instanceof CaptureEvent capture) {
@@ -63,13 +65,27 @@ record EventDriver(
       return;
     }
     if (nodes.isLocal(visit.initiator())) {
+      announceVisit(visit);
       nodes.getPhone(visit.initiator()).visitExternalServers(eventIndex, visit);
     } else {
       MessageStream courierShard = relay.waitForShaper(eventIndex);
+      announceVisit(visit);
       recordStart(eventIndex, SERVER, visit);
       MeetingRelay.waitForWindowEnd(courierShard);
     }
     nodes.getServer().recordStoredBatches(eventIndex, visit);
+  }
+
+  /** Lets an operator time the faults of the server machines. */
+  private void announceVisit(MeetingEvent visit) {
+    if (!visit.isHealing()) {
+      listener.showNotice(
+          String.format(
+              Locale.ROOT,
+              "%s visits the servers at %.1f h",
+              context.scenario().getNodeName(visit.initiator()),
+              (double) visit.timeMicros() / Micros.HOUR));
+    }
   }
 
   private void shapeMeeting(int eventIndex, MeetingEvent meeting) throws IOException {

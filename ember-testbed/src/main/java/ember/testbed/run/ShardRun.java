@@ -106,7 +106,8 @@ final class ShardRun {
             Objects.requireNonNullElse(
                 options.originals,
                 new RandomOriginals(scenario, directory, options.keepsOriginals));
-        runEvents(nodes, new EventDriver(context, options, nodes, originals, client, relay));
+        runEvents(
+            nodes, new EventDriver(context, options, nodes, originals, client, relay, listener));
         if (plan.isFirst()) {
           return new Recording(
               profile, coordinator.gatherHistories(historyFile), nodes.getServer().getDirectory());
