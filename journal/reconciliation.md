@@ -80,16 +80,42 @@ Not built:
 
 ## CPU before the first chunk
 
-The target of 200 ms at 100,000 held reports is missed. Timers around each call, in a new JVM on a
+The target of 200 ms at 100,000 held reports is missed. At first, timers around each call, in a new JVM on a
 loaded machine: ranking 90 to 105 ms, hashing and encoding 86 ms, the same again at 76 ms on the side
 whose sketch loses a crossing, skipping the held offers 60 ms, and the first manifest 30 ms. The guess
 was that the JIT compiler explained it, but the next meeting of the same process is not reliably
 faster. Each pass follows three pointers for each report. With 97% previews, which the policy ranks
 lazily, a meeting without reconciliation took 119 ms.
 
-Untried: a key made from a nonce in each Hello, so that crossing sketches need no second pass; a flat
-array of ID prefixes beside the buffer's map; and handing the missing IDs to the policy, in place of
-filtering its whole ranking.
+A second attempt used a sampling profiler on the two phone processes. Every pass over 100,000 entries
+cost 10 to 45 ms whatever it computed, because it missed the cache on each pointer and ran mostly
+before the optimizing compiler had finished. So the changes remove passes and pointers. Times are the
+profiler's, for one process; the gains were measured together, not one by one.
+
+| Change | Before | After |
+|---|---|---|
+| List the IDs from the map's keys without reading entries, and read 64 IDs before hashing them | 93 ms | 31 ms |
+| Keep each ID beside its element, and skip a report that the peer holds before building its offer | 79 ms | about 50 ms |
+| Advance 64 elements through the IBLT in rounds, so that their square roots overlap | 65 ms | 49 ms |
+| Hold the full reports in an array, not a linked set (the budget's pass, two meetings) | 46 ms | 32 ms |
+
+Five alternating runs of the release and the new code, at a load of about 28 on 32 cores:
+
+| Case | Release | New |
+|---|---|---|
+| Differing by 1,000, `epidemic` | 356 to 390 ms | 281 to 309 ms |
+| No overlap, `ember`, new process | 241 to 298 ms | 219 to 264 ms |
+| The same, next meeting | 171 to 213 ms | 156 to 217 ms |
+
+The target is still missed. The largest item left is the ranking, about 90 ms in either policy, and
+then class loading and the first use of each protobuf message, about 50 ms. A lazy ranking would
+change the order of random draws, and so every simulated result.
+
+Reading the benchmark also showed that only its phones called `LinkWarmUp`, so the first meeting of a
+real `phone start` cost more than the published figure. That command now calls it.
+
+Untried: a key made from a nonce in each Hello, so that crossing sketches need no second pass, and
+handing the missing IDs to the policy, in place of filtering its whole ranking.
 
 ## Receipt inventories
 

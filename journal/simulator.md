@@ -40,6 +40,17 @@ Profiles of 4,000 phones, 21 days, the `ember` policy, on a loaded machine:
 
 The rest of the profile is flat and bound by memory latency: each meeting touches a few hundred cold buffer entries. The largest item left is 7% in comparing report IDs during hash probes. Keying the buffer by 64 bits would remove it, but an attacker can find such a collision with 2^32 hashes, so the phone would need a second path for it.
 
+With previews the same city takes about 270 s of CPU, and the profile is as flat: no line has more than 7%. Each pair below ran side by side on a loaded machine, once, and gave identical result files.
+
+| Change | CPU before and after | Note |
+|---|---|---|
+| Reconciliation reads no buffer entries, and the deletion checker tries the last batch first | 295 s, 284 s | The guess was 15%, from the samples in those lines. The old pass had been warming the cache for the next one: applying receipts rose from 8% to 18%. |
+| Also a Bloom filter before the buffer's map, and a flat table of honest IDs | 261 s, 240 s | Both rows together. The filter needs no second path for collisions, and keeps the map's order. |
+| Transparent huge pages, again | 251 s, 233 s | Not used: one run, and the earlier one showed no gain. |
+| Not copying the policy's state after each meeting | | Not built: the copy and comparison are 0.26% of the samples. |
+
+Drawing junk for hostile phones is the largest item left, at 15%. It picks each offer at random from the whole pool, so a cheaper draw would change the results.
+
 The goal was one minute for `warrel` on 32 cores. docs/simulator.md has the measured times.
 
 ## Checkers
