@@ -21,7 +21,6 @@ final class CourierSelector implements Selector {
   private final SlowLinkRules slowLinks;
   private final ServerChunks serverChunks;
   private final ConflictAdmission conflicts;
-  private final OfferHistory offers = new OfferHistory();
 
   CourierSelector(
       CourierSettings settings,
@@ -56,16 +55,6 @@ final class CourierSelector implements Selector {
 
   @Override
   public @Nullable Candidate selectCandidate(List<Candidate> candidates, MeetingView meeting) {
-    if (settings.defersRepeatedOffers && !isLinkLimited()) {
-      Candidate selected = selectFromList(offers.excludeRepeated(candidates, meeting), meeting);
-      if (selected != null) {
-        return selected;
-      }
-    }
-    return selectFromList(candidates, meeting);
-  }
-
-  private @Nullable Candidate selectFromList(List<Candidate> candidates, MeetingView meeting) {
     conflicts.observeBuffer();
     if (isLinkRejected(meeting)) {
       return null;

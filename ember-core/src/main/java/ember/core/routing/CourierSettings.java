@@ -26,9 +26,6 @@ public final class CourierSettings {
   /** A courier takes the largest of this many leading offers during a meeting's safest part. */
   public int lookahead = 8;
 
-  /** Whether a courier whose buffer fills takes last the reports that several peers offered. */
-  public boolean defersRepeatedOffers = true;
-
   /** Whether a courier whose buffer fills refuses reports with a tagged token. */
   public boolean refusesConflicted = true;
 

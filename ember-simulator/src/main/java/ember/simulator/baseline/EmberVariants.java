@@ -35,7 +35,6 @@ final class EmberVariants {
     variants.addVariant("spare-slow-links", settings -> settings.courier.usesSlowLinks = false);
     // The server of this variant differs, and not its phones.
     variants.factories.put(Policies.NO_SPENT_TAGS_NAME, PriorityPolicy.FACTORY);
-    variants.addVariant("offer-history", settings -> settings.courier.defersRepeatedOffers = false);
     variants.addVariant("tag-refusal", settings -> settings.courier.refusesConflicted = false);
     variants.addVariant("withholding", settings -> settings.withholdsCargo = false);
     variants.addVariant("lookahead", settings -> settings.courier.safeCapacityFraction = 0);
