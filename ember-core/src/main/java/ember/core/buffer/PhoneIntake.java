@@ -132,6 +132,11 @@ final class PhoneIntake implements Intake, MeetingView {
   }
 
   @Override
+  public boolean serializesTransfers() {
+    return parts.policy().serializesTransfers();
+  }
+
+  @Override
   public void close() {
     long roomBytes = buffer.getIntakeRoomBytes();
     for (Candidate candidate : plan.getRemainingCandidates()) {

@@ -54,6 +54,11 @@ public interface Intake {
   /** Returns how many fetched bytes may be outstanding before the next transfer waits. */
   long getWindowBytes();
 
+  /** Returns whether to send no chunks while this node receives a shorter transfer. */
+  default boolean serializesTransfers() {
+    return false;
+  }
+
   /**
    * Returns a batch that this node signed for reports of this meeting, or null. Only a server does.
    *

@@ -131,7 +131,16 @@ public final class Meeting implements Endpoint {
     if (message == null) {
       message = pollDone();
     }
-    return message != null ? message : sender.pollData(maxChunkCount);
+    return message != null || isSendingDeferred() ? message : sender.pollData(maxChunkCount);
+  }
+
+  /**
+   * Two transfers that share a slow link are often both cut, so the shorter gets all of it. Both
+   * sides compare the same two numbers, so they never both wait.
+   */
+  private boolean isSendingDeferred() {
+    return receiver.getOldestFetchChunkCount() < sender.getOldestFetchChunkCount()
+        && intake.serializesTransfers();
   }
 
   /** Returns one of the short messages that let the peer start its own work. */

@@ -18,6 +18,7 @@ final class ReportReceiver {
 
   private static final class OpenFetch {
     final IncomingTransfer transfer;
+    final int chunkCount;
     final RangeCursor cursor;
     boolean needsManifest;
     long remainingBytes;
@@ -27,6 +28,7 @@ final class ReportReceiver {
 
     OpenFetch(IncomingTransfer transfer, RangeSet chunks) {
       this.transfer = transfer;
+      this.chunkCount = chunks.countMembers();
       this.cursor = new RangeCursor(chunks);
       this.needsManifest = transfer.needsManifest();
       this.remainingBytes = ChunkLayout.countBytes(transfer.getOffer().sizeBytes(), chunks);
@@ -233,6 +235,11 @@ final class ReportReceiver {
     fetches.add(fetch);
     outstandingBytes += fetch.remainingBytes;
     return new Message.Fetch(transfer.getOfferIndex(), chunks, fetch.needsManifest);
+  }
+
+  /** Returns the chunks that the fetch being received asked for; the maximum if there is none. */
+  int getOldestFetchChunkCount() {
+    return fetches.isEmpty() ? Integer.MAX_VALUE : fetches.getFirst().chunkCount;
   }
 
   /** Returns whether nothing is awaited from the peer and the intake selects nothing. */

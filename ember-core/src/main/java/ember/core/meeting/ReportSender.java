@@ -24,12 +24,14 @@ final class ReportSender {
 
   private static final class OpenFetch {
     final int offerIndex;
+    final int chunkCount;
     final RangeCursor cursor;
     boolean needsManifest;
     @Nullable OutgoingTransfer transfer;
 
     OpenFetch(Message.Fetch fetch) {
       this.offerIndex = fetch.offerIndex();
+      this.chunkCount = fetch.chunks().countMembers();
       this.cursor = new RangeCursor(fetch.chunks());
       this.needsManifest = fetch.needsManifest();
     }
@@ -119,6 +121,11 @@ final class ReportSender {
 
   boolean hasData() {
     return !fetches.isEmpty();
+  }
+
+  /** Returns the chunks that the fetch being served asked for, or 0 if there is none. */
+  int getOldestFetchChunkCount() {
+    return fetches.isEmpty() ? 0 : fetches.getFirst().chunkCount;
   }
 
   @Nullable Message pollData(int maxChunkCount) {

@@ -138,6 +138,11 @@ public final class EmberPolicy implements RoutingPolicy {
   }
 
   @Override
+  public boolean serializesTransfers() {
+    return slowLinks.serializesTransfers();
+  }
+
+  @Override
   public void recordMeetingEnd(MeetingView meeting) {
     links.recordMeeting(meeting);
     allowance.recordMeeting(meeting);

@@ -141,6 +141,11 @@ public final class PriorityPolicy implements RoutingPolicy {
   }
 
   @Override
+  public boolean serializesTransfers() {
+    return normal.serializesTransfers();
+  }
+
+  @Override
   public void recordMeetingEnd(MeetingView meeting) {
     ranking.recordMeeting(meeting);
     normal.recordMeetingEnd(meeting);

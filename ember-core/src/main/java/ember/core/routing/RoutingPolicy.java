@@ -88,6 +88,11 @@ public interface RoutingPolicy {
     return false;
   }
 
+  /** Returns whether to send no chunks while this phone receives a shorter transfer. */
+  default boolean serializesTransfers() {
+    return false;
+  }
+
   /** Reports the end of a meeting with another phone. */
   default void recordMeetingEnd(MeetingView meeting) {}
 

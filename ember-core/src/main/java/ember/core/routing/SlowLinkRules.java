@@ -58,6 +58,10 @@ final class SlowLinkRules {
     return settings.finishesBeforeUrgent && isActive();
   }
 
+  boolean serializesTransfers() {
+    return settings.serializesTransfers && isActive();
+  }
+
   boolean offersSmallestFirst() {
     return settings.offersSmallestFirst && isActive();
   }

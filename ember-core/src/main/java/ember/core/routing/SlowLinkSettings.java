@@ -21,16 +21,19 @@ public final class SlowLinkSettings {
   public double fitFactor = 1.35;
 
   /** The allowance for promoted reports, as a factor. */
-  public double allowanceFactor = 0.5;
+  public double allowanceFactor = 1;
 
   /** The probability that a relay promotes a tiny arrival as cover. */
-  public double coverProbability = 0.012;
+  public double coverProbability = 0.007;
 
   /** That probability doubles at this size, as a factor, and grows with the square of the size. */
   public double coverDoublingFactor = 0.39;
 
   /** Whether promoted reports are offered smallest first. */
   public boolean offersSmallestFirst = true;
+
+  /** Whether the shorter of two opposite transfers gets the whole link. */
+  public boolean serializesTransfers = true;
 
   /** Whether a courier finishes started reports before it starts urgent ones. */
   public boolean finishesBeforeUrgent = true;

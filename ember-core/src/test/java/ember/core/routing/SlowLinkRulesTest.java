@@ -58,7 +58,7 @@ class SlowLinkRulesTest {
   void relayKeepsItsAllowanceUntilItsBufferIsNearlyFull() {
     PolicyFixture relay = createPhone(PhoneRole.RELAY, BLUETOOTH_BYTES_PER_SECOND);
     relay.roomBytes = 70 * MB;
-    assertThat(relay.offerReports(100, MB / 10, Tier.PROMOTED)).isBetween(2 * MB, 3 * MB);
+    assertThat(relay.offerReports(100, MB / 10, Tier.PROMOTED)).isBetween(4 * MB, 5 * MB);
 
     relay.advanceHours(2);
     relay.roomBytes = 25 * MB;
@@ -72,7 +72,7 @@ class SlowLinkRulesTest {
     int smallCount = countCoverDraws(relay, 2 * MB);
     int largeCount = countCoverDraws(relay, 5 * MB);
 
-    assertThat(smallCount).isBetween(DRAW_COUNT / 100, DRAW_COUNT / 25);
+    assertThat(smallCount).isBetween(DRAW_COUNT / 200, DRAW_COUNT / 25);
     assertThat(largeCount).isBetween(3 * smallCount, 5 * smallCount);
   }
 

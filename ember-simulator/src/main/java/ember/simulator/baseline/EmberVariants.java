@@ -22,7 +22,12 @@ final class EmberVariants {
     variants.addVariant("turnover", settings -> settings.minDailyTurnoverShare = 1_000);
     variants.addVariant("quiet", settings -> settings.quietFraction = 0);
     variants.addVariant("drain", settings -> settings.drainDays = 0);
-    variants.addVariant("cover", settings -> settings.coverRatio = 0);
+    variants.addVariant(
+        "cover",
+        settings -> {
+          settings.coverRatio = 0;
+          settings.slowLink.coverProbability = 0;
+        });
     variants.addVariant("claim-limit", settings -> settings.limitsHandoverClaims = false);
     variants.addVariant(
         "cancel",
@@ -42,8 +47,15 @@ final class EmberVariants {
         "fit",
         settings -> {
           settings.fitFactor = 1_000;
+          settings.slowLink.fitFactor = 1_000;
           settings.courier.fitFactor = 1_000;
         });
+    variants.addVariant("slow-link-rules", settings -> settings.slowLink.maxLinkBytes = 0);
+    variants.addVariant("serialization", settings -> settings.slowLink.serializesTransfers = false);
+    variants.addVariant(
+        "smallest-first", settings -> settings.slowLink.offersSmallestFirst = false);
+    variants.addVariant("started-fraction", settings -> settings.slowLink.minStartedFraction = 0);
+    variants.addVariant("finish-first", settings -> settings.slowLink.finishesBeforeUrgent = false);
     return variants.factories;
   }
 

@@ -92,6 +92,24 @@ final class EmberRoutingTest {
     assertThat(listStatuses(script.runChecked(policyName))).last().hasToString(expectedStatus);
   }
 
+  /** The window moves 3.6 MB, so with half of the link each, neither report arrives. */
+  @ParameterizedTest
+  @CsvSource({"ember, SAVED", "ember-no-serialization, PENDING"})
+  void shorterOfTwoOppositeTransfersGetsTheSlowLink(String policyName, String expectedStatus) {
+    for (int hour = 1; hour <= 5; hour++) {
+      script.addCapture((hour - 0.5) * HOUR, reporter, MB);
+      script.addCapture((hour - 0.5) * HOUR, relay, MB);
+      script.addMeeting(hour * HOUR, 30, reporter, relay, BLUETOOTH_RATE);
+    }
+    script.addCapture(6 * HOUR, relay, 3 * MB);
+    script.addCapture(6 * HOUR + 1, reporter, 2_500_000);
+    script.addMeeting(7 * HOUR, 24, reporter, relay, BLUETOOTH_RATE);
+    script.addMeeting(8 * HOUR, relay, courier);
+    script.addMeeting(9 * HOUR, courier, SERVER);
+
+    assertThat(listStatuses(script.runChecked(policyName))).last().hasToString(expectedStatus);
+  }
+
   /** Only an attacker that has retired junk sends prefixes, which the courier then finishes. */
   @ParameterizedTest
   @CsvSource({"20, SAVED", "30, PENDING"})
