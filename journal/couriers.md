@@ -131,7 +131,7 @@ report. Unit tests cover this. It is not in `all`, whose hostile phones keep onl
 
 The flow network has a node for each honest phone at each of its events, links of their capacity,
 couriers' buffers and unlimited relays. It knows the future, so it is hardly tighter than the courier
-cut and does not prove the targets unreachable. The oracle rows say more: with this relay side, a
+cut and does not prove the targets unreachable. The oracle rows say more: with those relays, a
 courier that knew every junk report and every other courier's cargo would still miss 78% in
 `district`. Junk that it leaves behind fills 56% of relays' buffers.
 
