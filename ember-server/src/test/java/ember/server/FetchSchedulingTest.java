@@ -53,8 +53,9 @@ class FetchSchedulingTest {
     assertThat(runToEnd(link)).isFalse();
 
     cutLinks.get(1).close();
-    assertThat(runToEnd(stalledLinks.get(0))).isTrue();
+    runToEnd(stalledLinks.get(0));
     cutLinks.get(0).close();
+    advanceClock(200);
 
     assertThat(runToEnd(redundant)).isTrue();
     assertThat(runToEnd(link)).isTrue();
@@ -88,6 +89,22 @@ class FetchSchedulingTest {
   }
 
   @Test
+  void visitsThatEndWhileOthersWaitShareADelayedBatch() throws IOException {
+    VirtualLink link = fixture.connect(phone);
+    assertThat(runToEnd(link)).isFalse();
+    openStalledLinks(4);
+    runToEnd(stalledLinks.get(0));
+    advanceClock(199);
+    assertThat(runToEnd(link)).isFalse();
+
+    advanceClock(1);
+
+    assertThat(runToEnd(link)).isTrue();
+    assertThat(fixture.readRecords()).hasSize(1);
+    fixture.assertSavedExactly(List.of(REPORT, STALLED));
+  }
+
+  @Test
   void courierDoesNotWaitBehindOtherPhones() throws IOException {
     fixture.enrollCourier(phone, 1_000_000);
 
@@ -107,6 +124,7 @@ class FetchSchedulingTest {
   private void advanceClock(long millis) {
     fixture.elapsedMillis += millis;
     fixture.server.getIngest().checkFetchTimer();
+    fixture.server.getIngest().checkBatchTimer();
   }
 
   /** Returns whether the meeting has finished once neither side has a message. */

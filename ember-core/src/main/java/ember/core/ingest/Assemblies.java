@@ -215,7 +215,11 @@ final class Assemblies {
 
   private void flushIfDrained(Visit visit) {
     if (visit.isDrained && visit.savingCount == 0 && visit.unsignedCount > 0) {
-      schedule.requestFlush();
+      if (visit.fetchScheduler.hasQueuedSlots()) {
+        schedule.requestDelayedFlush();
+      } else {
+        schedule.requestFlush();
+      }
     }
   }
 

@@ -14,12 +14,14 @@ import java.util.function.LongSupplier;
  */
 final class BatchSchedule {
   private static final long BUSY_DELAY_MILLIS = 300;
+  private static final long FLUSH_DELAY_MILLIS = 200;
   private static final int BUSY_VISIT_COUNT = 4;
   private static final int BUSY_REPORTS_PER_SECOND = 25;
 
   private final LongSupplier elapsedMillis;
   private final Deque<Assembly> queue = new ArrayDeque<>();
   private long oldestMillis;
+  private long flushDueMillis;
   private int urgentCount;
   private int uploadingVisitCount;
 
@@ -36,6 +38,17 @@ final class BatchSchedule {
 
   /** Makes every queued report due. */
   void requestFlush() {
+    requestFlush(0);
+  }
+
+  /** Makes every queued report due soon, so that visits which end together share a batch. */
+  void requestDelayedFlush() {
+    requestFlush(FLUSH_DELAY_MILLIS);
+  }
+
+  private void requestFlush(long delayMillis) {
+    long dueMillis = elapsedMillis.getAsLong() + delayMillis;
+    flushDueMillis = urgentCount == 0 ? dueMillis : Math.min(flushDueMillis, dueMillis);
     urgentCount = queue.size();
   }
 
@@ -51,7 +64,7 @@ final class BatchSchedule {
     boolean isBusy =
         uploadingVisitCount >= BUSY_VISIT_COUNT
             || queue.size() * 1000L >= waitedMillis * BUSY_REPORTS_PER_SECOND;
-    return urgentCount > 0
+    return (urgentCount > 0 && elapsedMillis.getAsLong() >= flushDueMillis)
         || queue.size() >= ReceiptFormat.MAX_REPORT_IDS
         || (isBusy && waitedMillis >= BUSY_DELAY_MILLIS);
   }

@@ -86,6 +86,10 @@ final class FetchScheduler {
     return slot;
   }
 
+  synchronized boolean hasQueuedSlots() {
+    return !queuedSlots.isEmpty();
+  }
+
   private synchronized void releaseSlot(Slot slot) {
     queuedSlots.remove(slot);
     grantedSlots.remove(slot);

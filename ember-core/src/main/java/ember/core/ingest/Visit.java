@@ -25,6 +25,7 @@ final class Visit implements Intake {
   private record IndexedOffer(int index, Offer offer) {}
 
   final ByteString linkKey;
+  final FetchScheduler fetchScheduler;
 
   // Written only under the monitor of Assemblies.
   int savingCount;
@@ -35,7 +36,6 @@ final class Visit implements Intake {
   private final Assemblies assemblies;
   private final ReportSaver saver;
   private final BatchWriter batchWriter;
-  private final FetchScheduler fetchScheduler;
   private final MeetingStatistics statistics;
   private final Runnable wakeUpAction;
   private final Deque<IndexedOffer> offers = new ArrayDeque<>();
