@@ -18,10 +18,10 @@ public final class SlowLinkSettings {
    * A report fits if its missing bytes are at most this factor. Every hostile phone has a report of
    * any size, so a lower limit excludes only honest phones; a higher one leaves more unfinished.
    */
-  public double fitFactor = 1.35;
+  public double fitFactor = 1.25;
 
   /** The allowance for promoted reports, as a factor. */
-  public double allowanceFactor = 1;
+  public double allowanceFactor = 1.5;
 
   /** The probability that a relay promotes a tiny arrival as cover. */
   public double coverProbability = 0.007;

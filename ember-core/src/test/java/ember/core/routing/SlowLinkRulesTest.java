@@ -58,7 +58,7 @@ class SlowLinkRulesTest {
   void relayKeepsItsAllowanceUntilItsBufferIsNearlyFull() {
     PolicyFixture relay = createPhone(PhoneRole.RELAY, BLUETOOTH_BYTES_PER_SECOND);
     relay.roomBytes = 70 * MB;
-    assertThat(relay.offerReports(100, MB / 10, Tier.PROMOTED)).isBetween(4 * MB, 5 * MB);
+    assertThat(relay.offerReports(100, MB / 10, Tier.PROMOTED)).isBetween(6 * MB, 7 * MB);
 
     relay.advanceHours(2);
     relay.roomBytes = 25 * MB;
