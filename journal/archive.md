@@ -64,3 +64,43 @@ the end. Querying the same file directly, five runs each:
 
 Memory mapping gained no more than the noise and was left out. A word tokenizer would walk two lists
 instead of six, but loses matches inside words; it was not measured.
+
+### A scan instead of the trigram index
+
+Queries that the index had not been tuned for were far worse than that one, since each common trigram
+adds a list to walk. The text of a million reports is only 140 MB, so it is now stored in blocks of
+128 KiB and scanned with `String.indexOf`. Each block records its range of both keys, and a search
+stops when no block can hold a later match. A term that is missing from a report skips to its next
+occurrence and is tried first from then on, so more terms add little.
+
+Median of seven pages over HTTP, on the same million reports at a load average of 18 to 26, in ms.
+Both versions returned the same reports.
+
+| Query | Trigrams | Scan, 4 cores | Scan, 2 cores |
+|---|---|---|---|
+| A common word | 16 | 32 | 24 |
+| A rare word | 9 | 55 | 151 |
+| Two disjoint common words, by capture time | 282 | 63 | 79 |
+| The same in Arabic | 402 | 57 | 91 |
+| Five Arabic words, two of them disjoint | 838 | 64 | 96 |
+| Nine common words that never all occur | 1,086 | 65 | 98 |
+| Eleven terms, two of them disjoint | 1,710 | 50 | 84 |
+
+The price is the rare word, and a time that grows with the text: ten times as much would miss the
+target on 4 cores. The scan also finds words of under three characters. Keeping the trigrams for rare
+words would need a query planner and both structures, and was not built. The index of the first
+release is converted without decrypting a report, in 18 s.
+
+A lookup by hash, joined to the text's keys with `OR` in one statement, took 305 ms. As a separate
+statement it takes no measurable time.
+
+## Uwazi
+
+Reading Uwazi's guide had not been enough. Its import jobs run from npm packages and conda-forge's
+MongoDB, inside its Jest environment with the Elasticsearch calls mocked. Ordinary reports imported
+whole. But Uwazi looks for empty rows line by line, without parsing quotes, and counts each as a
+failure. One note with 120 line breaks stopped the import after 84 of 134 reports. The export now
+removes blank lines; `index.csv` keeps them, because a bag's verification rebuilds that file.
+
+I also suspected its CSV parser, which splits at commas before it looks at quotes. It read back all
+55,987 cells of up to six characters from quote, comma, semicolon, newline, space and a letter.

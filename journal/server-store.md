@@ -59,7 +59,54 @@ On an idle machine, alternating three runs of each, the first and the chosen ver
 The phones' own rate is the same in both (1.4 to 1.8 GB/s): their share rose because the couriers
 slowed. So the early sync buys latency, not the throughput that the noisy runs suggested. Syncing
 early only above 128 open uploads gave the couriers 103% and 106%, but a p99 of 1.3 and 1.4 s at a
-load average near 60, and was dropped. A background sync that propagates its failure is untried.
+load average near 60, and was dropped.
+
+### Fetch slots instead of early syncs
+
+Both misses were queues, by Little's law. A thousand phones all sent at once, so gigabytes waited in
+socket buffers and the page cache. Twenty couriers with 256 open fetches each kept 5,000 previews in
+flight. The early sync shortened one of those queues and paid in device flushes.
+
+`FetchScheduler` bounds what has been requested: 48 slots, granted in order. A slot times out after
+500 ms, so slow or stalled links hold back nobody for long, and couriers have their own 48. This moves
+part of the wait to before the last byte. The benchmark therefore also prints the mean visit, 2.1 s
+of the burst's 3.7 s; the released code does not print it.
+
+On an idle 32-core machine, three rounds for each row unless it says otherwise:
+
+| Version | Couriers, GB/s | Share of roofline | p99, s | Phones, GB/s | Share of couriers | p99, s |
+|---|---|---|---|---|---|---|
+| Released (`3d6ed83`), 12 rounds | 1.41-1.82 | 58-83% | 0.49-0.58 | 1.24-1.79 | 81-117% | 1.8-3.2 |
+| Fetch slots (`af09398`) | 1.53-1.58 | 64-66% | 0.51-0.54 | 1.34-1.47 | 85-96% | 0.68-0.72 |
+| with a sync every 8 MiB | 1.57-1.96 | 67-76% | 0.55-0.69 | 1.56-1.67 | 84-107% | 0.62-0.71 |
+| with a sync every 12 MiB, 64 slots | 1.81-1.90 | 71-80% | 0.86-1.01 | 1.56-1.67 | 86-92% | 0.68-0.76 |
+| with no early sync | 2.04-2.31 | 79-92% | 0.88-1.03 | 1.63-1.79 | 77-84% | 0.62-0.65 |
+| and 12 writers | 1.83-1.97 | 82-89% | 0.65-0.75 | 1.51-1.62 | 77-85% | 0.38-0.58 |
+| Writers weighted by 5 MB instead (`dc5ef3b`) | 2.00-2.28 | 83-91% | 0.65-0.70 | 1.61-1.87 | 80-83% | 0.44-0.58 |
+| The same, 9 rounds on a busier host | 1.59-2.03 | 73-93% | 0.64-0.75 | 1.03-1.68 | 65-92% | 0.46-0.88 |
+| by 8 MB | 1.89-2.08 | 85-89% | 0.75-0.83 | 1.60-1.72 | 79-91% | 0.53-0.69 |
+| by 5 MB, 64 slots | 1.90-2.05 | 79-83% | 0.64-0.77 | 1.61-1.77 | 83-91% | 0.49-0.56 |
+| by 5 MB, no directory sync (unsafe; a bound) | 1.96-2.31 | 78-88% | 0.67-0.76 | 1.82-1.87 | 81-93% | 0.52-0.55 |
+| by 5 MB, shared batches (`5797088`, chosen), 9 rounds | 1.82-2.16 | 72-91% | 0.63-0.70 | 1.56-1.74 | 78-87% | 0.54-0.73 |
+
+- Slots alone cut the phones' p99 to a quarter and gain no throughput. Dropping the early sync gains
+  the couriers a third. Fewer writers give some of that back for 0.25 s of p99. The weight by size
+  keeps 32 writers for previews; 96 gave those 7,343 a second instead of 6,798, and a p99 of 0.60 s
+  instead of 0.41 s (90,000 previews).
+- With slots, visits end one after another, and each end started a batch: about 150 for 1,000 phones.
+  A visit that ends while others queue now waits 200 ms for a shared batch. Its gain in throughput is
+  within the noise.
+- The phones' share now misses in some rounds because the couriers became faster; their own rate did
+  not fall. Skipping the directory sync shows that batching it could gain at most 8%. It was not built:
+  a failed directory sync could not then be retried safely without renaming the files again.
+- At a load average near 50 the phones' share was 44% to 93%. The handshakes took up to 4 s there, the
+  first visits ended slowly, and one safepoint of the load generator took 520 ms. A fixed, pretouched
+  heap did not help. The cause was not isolated.
+- The previews' p99 of 2.8 s was mostly the shared machine. Idle, the released code takes 7,956 a
+  second with a p99 of 0.84 s, against 8,253 and 6,974 with 0.64 and 0.99 s now: no measured gain.
+- A C program on the shared machine suggested that a sync every 4 MiB costs nothing, which the idle
+  one refuted. It also gave 256 KiB writes a third of the system time of 16 KiB ones, for at most 14%
+  more throughput, and `O_DIRECT` 1.4 to 2.1 GB/s against 1.8 to 2.1. Neither was built.
 
 ## Issuing
 
