@@ -56,6 +56,23 @@ mean private memory, and the result reports both.
 After this the profile of a phone is flat: 24% compiler, 14% interpreter, 11% kernel and about 15%
 curve arithmetic, whose inner methods then joined the list for the optimizing compiler.
 
+With 1,000 phones the hostile ones then peaked at 61 MiB: each holds the junk of all 50, which is 7 MB
+of live objects more than an honest phone, in a heap that grew to 1.7 times its live data. The next
+runs had 57 honest and 3 active hostile phones with a pool of 50, for 14 days at byte scale 0.02.
+
+| Change | Private maximum, honest and hostile | Honest phones' CPU |
+|---|---|---|
+| None (two other towns, one for each figure) | 43, 52 MiB | |
+| `MinHeapFreeRatio=20` | 41, 48 | 322 s |
+| + `MALLOC_MMAP_THRESHOLD_=30000` and `MarkSweepDeadRatio=0`, measured together (chosen) | 36, 43 | 329 s |
+| Mapping the pool's token files | Not built: the slices cost two thirds of the bytes that they replace | |
+
+The C heap fell from 8.4 to 3.2 MiB, so most of it had been compiler blocks that glibc could not
+return. A profile of the same town: 16% curve arithmetic, 10% context switches and 9% the runner,
+which are the price of lockstep, 10% the compilers, 5% file creation and 4% RSA. Three runs side by
+side took 406 CPU seconds as they were, 388 with RSA's inner loops optimized (chosen), and 390 with
+Ed25519's point operations as well. At full size the cipher and hash stubs lead, with only 8%.
+
 ## Agreement with the simulator
 
 With epidemic routing the two agreed at once: equal saved bytes, and radio bytes within 0.5%. With
@@ -68,6 +85,51 @@ could cancel it. The simulator was wrong; it now keeps runs short for 16 chunks 
 A second difference appeared with `--no-previews`, on three towns of 120 phones: the testbed sent 18
 to 22% more radio bytes and saved 3 to 5% less. Forcing short runs in the simulator changed nothing.
 Its attackers spend no preview tokens in such a run, and the testbed's did. The testbed was changed.
+
+That left saved bytes 5 to 8% below the simulator's in all three towns, which looked like a bias and
+was noise. Over 12 seeds the simulator's standard deviation is 2.8 to 4.6%, and the one seed that it
+had been compared with was above the mean in two towns. Six more testbed runs fell on both sides.
+
+The junk on relays did differ, by far more than its spread: 6 to 9% of their bytes against 9 to 13%.
+A scenario of eight relays and two attackers, with one attack at a time, showed where.
+
+| MB of junk on relays | Testbed | Simulator, two seeds |
+|---|---|---|
+| `paid-junk` | 27.5 | 27.1, 27.1 |
+| `double-spend` | 9.1 | 9.5, 8.5 |
+| `double-spend+reconnect` | 6.6 | 8.8, 8.9 |
+| The same, after the fix | 9.9 | |
+
+A log of each selection showed two concurrent connections taking turns to select the same report,
+and so paying the allowance twice. The testbed delivered a whole batch of packets before it polled,
+whereas a real phone answers one connection before the next one's packet arrives. The testbed was
+wrong, in the defender's favour. It now polls between packets of different connections.
+
+| Saved MB, towns 41, 42, 43 | Simulator's mean of 12 seeds | Testbed, two runs |
+|---|---|---|
+| Before the fix | 1,487; 1,740; 1,604 | 1,510, 1,471; 1,693, 1,892; 1,626, 1,561 |
+| After it, with a later policy | 1,668; 2,008; 1,743 | 1,636, 1,640; 2,067, 2,092; 1,683, 1,752 |
+
+After it, radio bytes are within 5.2% of the simulator's mean and junk is within the simulator's range.
+
+## The replicated server
+
+The first many-machine runs had one synchronous server on shard 1, in lockstep, over three Garage
+nodes. No server machine could be lost, and each preview waited for the previous one's S3 write.
+
+| Option | Verdict |
+|---|---|
+| Lockstep replicas on further shards | Not built. A visit's 2,300 steps would cross two network hops each, the failover would be the testbed's own, and a lost machine would take its history with it. |
+| A shaper that bridges to a real server's socket | Not built. It keeps the shaping and hostile couriers, but must guess when a server has nothing more to say, and would need its own failover too. |
+| Couriers upload to unmodified servers, in real time (chosen) | A visit holds 36 GB and a buffer 300 MB, so only the byte limit needs shaping. It runs `MeetingRunner`, the timeouts and `ServerFailover`. Shard 1 only orders the visits. |
+
+Meetings between phones stay in lockstep: with real timeouts their bytes would depend on the load.
+
+The first run of that design, on 43 machines, got through its events in 12 minutes, with all three
+servers partitioned, then without power, and one destroyed. It was stopped after ten more minutes of
+checking. Both large costs were the testbed's own. Shard 1 looked up a batch's reports one at a
+time, which held the next visit in 14 of 30 stack samples. And the final inspection went in ID
+order, so each report read its batch's whole manifest list again: 8 GB read for a store of 2.7 GB.
 
 ## Runs that did not finish
 
