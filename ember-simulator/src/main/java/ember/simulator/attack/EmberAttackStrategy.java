@@ -20,6 +20,9 @@ final class EmberAttackStrategy implements AttackStrategy {
   /** A peer that takes more than this many tokens' worth in one connection is likely a courier. */
   private static final int RELAY_TOKEN_COUNT = 12;
 
+  /** On fast links, large reports use up a relay's allowance with the most harm. */
+  private static final int LARGE_REPORT_COUNT = 2;
+
   private final JunkSupply supply;
   private final boolean hasSlowLinks;
   private final LocalJunk localJunk;
@@ -53,12 +56,15 @@ final class EmberAttackStrategy implements AttackStrategy {
 
   @Override
   public Stream<HostileReport> drawJunk(int maxCount, boolean isFirstToPhone) {
-    List<HostileReport> localReports =
-        hasSlowLinks ? localJunk.listReports(this::drawLocalReport) : List.of();
+    Stream<HostileReport> leadingReports =
+        hasSlowLinks
+            ? localJunk.listReports(this::drawLocalReport).stream()
+            : JunkSupply.generateReports(
+                isFirstToPhone && supply.canDoubleSpend() ? LARGE_REPORT_COUNT : 0, supply::drawLargeJunk);
     ConnectionJunk junk = new ConnectionJunk();
     // The first connection uses up the allowances of the priority classes.
     return Stream.concat(
-        localReports.stream(),
+        leadingReports,
         isFirstToPhone
             ? PriorityJunk.drawReports(maxCount, junk::drawNextReport)
             : JunkSupply.generateReports(maxCount, () -> junk.drawNextReport(null)));

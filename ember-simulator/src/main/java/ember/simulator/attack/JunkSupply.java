@@ -24,6 +24,8 @@ final class JunkSupply {
   /** Bounds the search for junk that is neither receipted nor tagged. */
   private static final int MAX_DRAWS = 64;
 
+  private static final int LARGE_TOKEN_COUNT = 17;
+
   private static final double MIN_SLOW_LINK_TOKEN_COUNT = 2;
   private static final double MAX_SLOW_LINK_TOKEN_COUNT = 4;
 
@@ -130,6 +132,11 @@ final class JunkSupply {
     long sizeBytes = (long) (tokenCount * getTokenBytes());
     HostileReport urgent = drawSizedJunk(ReportKind.URGENT, sizeBytes);
     return urgent != null ? urgent : drawSizedJunk(ReportKind.NORMAL, sizeBytes);
+  }
+
+  /** Returns fresh junk of nearly the largest size in the pool, or null if the draws find none. */
+  @Nullable HostileReport drawLargeJunk() {
+    return drawSizedJunk(ReportKind.NORMAL, LARGE_TOKEN_COUNT * getTokenBytes());
   }
 
   private @Nullable HostileReport drawSizedJunk(ReportKind kind, long sizeBytes) {
