@@ -7,6 +7,8 @@ import ember.core.meeting.OutgoingTransfer;
 import ember.core.range.RangeSet;
 import ember.core.reconciliation.ReportIdSet;
 import ember.core.report.ReportId;
+import ember.core.chunk.ChunkLayout;
+import ember.core.routing.HandoverClaim;
 import ember.core.routing.HeldReport;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Iterator;
@@ -20,6 +22,8 @@ final class PhoneOfferSource implements OfferSource {
   private final ReportIdSet heldIds;
   private final Object2IntOpenHashMap<BufferEntry> sentChunkCounts = new Object2IntOpenHashMap<>(0);
   private @Nullable Iterator<HeldReport> reports;
+  private long firstChunkMillis;
+  private long transferBytes;
 
   PhoneOfferSource(PhoneParts parts, Random random) {
     this.heldIds = new CompleteReportIds(parts.buffer(), random);
@@ -55,7 +59,15 @@ final class PhoneOfferSource implements OfferSource {
     BufferEntry entry = parts.buffer().findEntry(reportId);
     return entry == null
         ? null
-        : new PhoneOutgoingTransfer(parts, entry, count -> sentChunkCounts.addTo(entry, count));
+        : new PhoneOutgoingTransfer(parts, entry, count -> recordSentChunks(entry, count));
+  }
+
+  private void recordSentChunks(BufferEntry entry, int chunkCount) {
+    if (sentChunkCounts.isEmpty()) {
+      firstChunkMillis = parts.buffer().getElapsedMillis();
+    }
+    sentChunkCounts.addTo(entry, chunkCount);
+    transferBytes += (long) chunkCount * ChunkLayout.CHUNK_BYTES;
   }
 
   @Override
@@ -66,7 +78,9 @@ final class PhoneOfferSource implements OfferSource {
   @Override
   public void recordHandover(ReportId reportId) {
     BufferEntry entry = parts.buffer().findEntry(reportId);
-    if (entry != null && parts.policy().acceptHandoverClaim(entry, sentChunkCounts.getInt(entry))) {
+    long transferMillis = parts.buffer().getElapsedMillis() - firstChunkMillis;
+    HandoverClaim claim = new HandoverClaim(sentChunkCounts.getInt(entry), transferBytes, transferMillis);
+    if (entry != null && parts.policy().acceptHandoverClaim(entry, claim)) {
       entry.routingState = parts.policy().computeStateAfterHandover(entry);
       entry.handoverCount++;
       parts.store().saveState(reportId, entry.getState());

@@ -98,8 +98,8 @@ public final class EmberPolicy implements RoutingPolicy {
   }
 
   @Override
-  public boolean acceptHandoverClaim(HeldReport report, int sentChunkCount) {
-    return ranking.acceptHandoverClaim(report, sentChunkCount);
+  public boolean acceptHandoverClaim(HeldReport report, HandoverClaim claim) {
+    return ranking.acceptHandoverClaim(report, claim);
   }
 
   @Override

@@ -11,16 +11,13 @@ public final class EmberSettings {
   public final SlowLinkSettings slowLink = new SlowLinkSettings();
 
   /** The allowance of an empty relay for promoted reports, as a share. */
-  public double promotedShare = 0.12;
+  public double promotedShare = 0.065;
 
   /** That allowance falls with this power of the free space. */
-  public double taperExponent = 8;
-
-  /** It rises to its full value over this many first meetings, when junk is most of the supply. */
-  public double rampMeetingCount = 25;
+  public double taperExponent = 5.5;
 
   /** The allowance for reports with no known second copy, as a share. It outlasts the others. */
-  public double scarceShare = 0.014;
+  public double scarceShare = 0.012;
 
   /** A sender marks reports as scarce until they reach this share. */
   public double markedScarceShare = 0.011;
@@ -41,10 +38,10 @@ public final class EmberSettings {
   public double scarceTurnoverDays = 0.1;
 
   /** The part of its free space that a relay in a quiet city adds to the allowance of any tier. */
-  public double quietFraction = 0.8;
+  public double quietFraction = 0.7;
 
   /** A city is quiet if a relay's daily intake of promoted reports is far below this share. */
-  public double quietDailyShare = 0.027;
+  public double quietDailyShare = 0.022;
 
   /** The number of meetings over which a relay comes to believe that its city is quiet. */
   public double warmUpMeetingCount = 30;
@@ -65,7 +62,7 @@ public final class EmberSettings {
    * The bytes that a relay promotes as cover for each scarce byte that it takes. More cover hides
    * reporters better, and costs score and second copies.
    */
-  public double coverRatio = 0.4;
+  public double coverRatio = 0.33;
 
   /** The age that counts as much as one handover in the ranking of ordinary reports. */
   public double daysPerHandover = 8;

@@ -85,9 +85,8 @@ final class IntakeAllowance {
 
   /** Fills a buffer over days, or replaces what receipts delete. */
   private double computePromotedShare(double freeShare) {
-    double ramp = isInTrial() ? 1 : Math.min(1, (meetingCount + 3) / settings.rampMeetingCount);
     return Math.max(
-        settings.promotedShare * ramp * StrictMath.pow(freeShare, settings.taperExponent),
+        settings.promotedShare * StrictMath.pow(freeShare, settings.taperExponent),
         Math.min(settings.maxTurnoverShare, settings.promotedTurnoverDays * getTurnoverShare()));
   }
 

@@ -58,14 +58,21 @@ final class LinkHistory {
   }
 
   boolean isUnusuallySlow(MeetingView meeting) {
+    return isUnusuallySlow(countTransferBytes(meeting), countTransferMillis(meeting));
+  }
+
+  boolean isUnusuallySlow(long transferBytes, long transferMillis) {
     return isKnown()
-        && countTransferMillis(meeting) >= MIN_MEASURED_MILLIS
-        && computeCapacityBytes(meeting) < SLOW_LINK_FRACTION * sampledCapacityBytes;
+        && transferMillis >= MIN_MEASURED_MILLIS
+        && computeCapacityBytes(transferBytes, transferMillis) < SLOW_LINK_FRACTION * sampledCapacityBytes;
   }
 
   private double computeCapacityBytes(MeetingView meeting) {
-    double transferMillis = Math.max(1, countTransferMillis(meeting));
-    return countTransferBytes(meeting) * Math.max(1, NOMINAL_WINDOW_MILLIS / transferMillis);
+    return computeCapacityBytes(countTransferBytes(meeting), countTransferMillis(meeting));
+  }
+
+  private static double computeCapacityBytes(long transferBytes, long transferMillis) {
+    return transferBytes * Math.max(1, (double) NOMINAL_WINDOW_MILLIS / Math.max(1, transferMillis));
   }
 
   private long countTransferMillis(MeetingView meeting) {

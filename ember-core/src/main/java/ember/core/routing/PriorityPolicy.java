@@ -98,8 +98,8 @@ public final class PriorityPolicy implements RoutingPolicy {
 
   /** Priority copies age by meetings, which a black hole's claims cannot hasten. */
   @Override
-  public boolean acceptHandoverClaim(HeldReport report, int sentChunkCount) {
-    return !isPreview(report) && normal.acceptHandoverClaim(report, sentChunkCount);
+  public boolean acceptHandoverClaim(HeldReport report, HandoverClaim claim) {
+    return !isPreview(report) && normal.acceptHandoverClaim(report, claim);
   }
 
   @Override

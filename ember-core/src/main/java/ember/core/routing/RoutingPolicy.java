@@ -55,12 +55,8 @@ public interface RoutingPolicy {
     return 0;
   }
 
-  /**
-   * Returns whether to believe a peer's claim that it stored {@code report}.
-   *
-   * @param sentChunkCount how many of the report's chunks the peer fetched in this meeting
-   */
-  default boolean acceptHandoverClaim(HeldReport report, int sentChunkCount) {
+  /** Returns whether to believe a peer's claim that it stored {@code report}. */
+  default boolean acceptHandoverClaim(HeldReport report, HandoverClaim claim) {
     return true;
   }
 

@@ -2,6 +2,7 @@ package ember.core.routing;
 
 import static ember.core.routing.PolicyFixture.BLUETOOTH_BYTES_PER_SECOND;
 import static ember.core.routing.PolicyFixture.MB;
+import static ember.core.routing.PolicyFixture.WIFI_BYTES_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ class OfferRankingTest {
     return List.of(
             report.getSummary().id(),
             policy.computeHint(report),
-            policy.acceptHandoverClaim(report, report.getChunks().countMembers()),
+            policy.acceptHandoverClaim(report, createClaim(report, WIFI_BYTES_PER_SECOND)),
             policy.computeStateAfterHandover(report) == report.getRoutingState())
         .toString();
   }
@@ -82,18 +83,36 @@ class OfferRankingTest {
 
   @Test
   void ignoresAClaimAfterOnlyOneChunk() {
-    assertThat(phone.policy.acceptHandoverClaim(phone.addOwnReport(10 * MB, 0), 1)).isFalse();
+    assertThat(phone.policy.acceptHandoverClaim(phone.addOwnReport(10 * MB, 0), new HandoverClaim(1, 16_384, 50))).isFalse();
+  }
+
+  private static HandoverClaim createClaim(HeldReport report, long bytesPerSecond) {
+    long sizeBytes = report.getSummary().sizeBytes();
+    return new HandoverClaim(
+        report.getChunks().countMembers(), sizeBytes, 1_000 * sizeBytes / bytesPerSecond);
+  }
+
+  @Test
+  void ignoresAClaimOnALinkFarSlowerThanUsual() {
+    HeldReport report = phone.addOwnReport(3 * MB, 1);
+    HandoverClaim claim = createClaim(report, BLUETOOTH_BYTES_PER_SECOND);
+    phone.recordLinkHistory(BLUETOOTH_BYTES_PER_SECOND);
+    assertThat(phone.policy.acceptHandoverClaim(report, claim)).isTrue();
+
+    phone.recordLinkHistory(WIFI_BYTES_PER_SECOND);
+
+    assertThat(phone.policy.acceptHandoverClaim(report, claim)).isFalse();
   }
 
   @Test
   void oneWindowEndsTheScarcityOfOneLargeReport() {
     HeldReport first = phone.addOwnReport(10 * MB, 0);
     HeldReport second = phone.addOwnReport(10 * MB, 0);
-    int chunkCount = first.getChunks().countMembers();
+    HandoverClaim claim = createClaim(first, WIFI_BYTES_PER_SECOND);
 
-    assertThat(phone.policy.acceptHandoverClaim(first, chunkCount)).isTrue();
-    assertThat(phone.policy.acceptHandoverClaim(second, chunkCount)).isFalse();
+    assertThat(phone.policy.acceptHandoverClaim(first, claim)).isTrue();
+    assertThat(phone.policy.acceptHandoverClaim(second, claim)).isFalse();
     phone.advanceHours(1);
-    assertThat(phone.policy.acceptHandoverClaim(second, chunkCount)).isTrue();
+    assertThat(phone.policy.acceptHandoverClaim(second, claim)).isTrue();
   }
 }
