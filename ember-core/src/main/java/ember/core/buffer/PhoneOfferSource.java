@@ -1,5 +1,6 @@
 package ember.core.buffer;
 
+import ember.core.chunk.ChunkLayout;
 import ember.core.meeting.MeetingLimits;
 import ember.core.meeting.Offer;
 import ember.core.meeting.OfferSource;
@@ -7,7 +8,6 @@ import ember.core.meeting.OutgoingTransfer;
 import ember.core.range.RangeSet;
 import ember.core.reconciliation.ReportIdSet;
 import ember.core.report.ReportId;
-import ember.core.chunk.ChunkLayout;
 import ember.core.routing.HandoverClaim;
 import ember.core.routing.HeldReport;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -79,7 +79,8 @@ final class PhoneOfferSource implements OfferSource {
   public void recordHandover(ReportId reportId) {
     BufferEntry entry = parts.buffer().findEntry(reportId);
     long transferMillis = parts.buffer().getElapsedMillis() - firstChunkMillis;
-    HandoverClaim claim = new HandoverClaim(sentChunkCounts.getInt(entry), transferBytes, transferMillis);
+    HandoverClaim claim =
+        new HandoverClaim(sentChunkCounts.getInt(entry), transferBytes, transferMillis);
     if (entry != null && parts.policy().acceptHandoverClaim(entry, claim)) {
       entry.routingState = parts.policy().computeStateAfterHandover(entry);
       entry.handoverCount++;

@@ -64,7 +64,8 @@ final class LinkHistory {
   boolean isUnusuallySlow(long transferBytes, long transferMillis) {
     return isKnown()
         && transferMillis >= MIN_MEASURED_MILLIS
-        && computeCapacityBytes(transferBytes, transferMillis) < SLOW_LINK_FRACTION * sampledCapacityBytes;
+        && computeCapacityBytes(transferBytes, transferMillis)
+            < SLOW_LINK_FRACTION * sampledCapacityBytes;
   }
 
   private double computeCapacityBytes(MeetingView meeting) {
@@ -72,7 +73,8 @@ final class LinkHistory {
   }
 
   private static double computeCapacityBytes(long transferBytes, long transferMillis) {
-    return transferBytes * Math.max(1, (double) NOMINAL_WINDOW_MILLIS / Math.max(1, transferMillis));
+    return transferBytes
+        * Math.max(1, (double) NOMINAL_WINDOW_MILLIS / Math.max(1, transferMillis));
   }
 
   private long countTransferMillis(MeetingView meeting) {

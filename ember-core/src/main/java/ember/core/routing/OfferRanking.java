@@ -43,14 +43,16 @@ final class OfferRanking {
   }
 
   /**
-   * Makes a black hole pay for each false claim: it must fetch most of the report, on a link that an honest relay would use, and it can end
-   * the scarcity of only a few bytes in a stretch of elapsed time.
+   * Makes a black hole pay for each false claim: it must fetch most of the report, on a link that
+   * an honest relay would use, and it can end the scarcity of only a few bytes in a stretch of
+   * elapsed time.
    */
   boolean acceptHandoverClaim(HeldReport report, HandoverClaim claim) {
     if (!settings.limitsHandoverClaims) {
       return true;
     }
-    if (2 * claim.sentChunkCount() < report.getChunks().countMembers() || links.isUnusuallySlow(claim.transferBytes(), claim.transferMillis())) {
+    if (2 * claim.sentChunkCount() < report.getChunks().countMembers()
+        || links.isUnusuallySlow(claim.transferBytes(), claim.transferMillis())) {
       return false;
     }
     long nowMillis = buffer.getElapsedMillis();

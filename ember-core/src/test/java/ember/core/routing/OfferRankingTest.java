@@ -83,7 +83,10 @@ class OfferRankingTest {
 
   @Test
   void ignoresAClaimAfterOnlyOneChunk() {
-    assertThat(phone.policy.acceptHandoverClaim(phone.addOwnReport(10 * MB, 0), new HandoverClaim(1, 16_384, 50))).isFalse();
+    assertThat(
+            phone.policy.acceptHandoverClaim(
+                phone.addOwnReport(10 * MB, 0), new HandoverClaim(1, 16_384, 50)))
+        .isFalse();
   }
 
   private static HandoverClaim createClaim(HeldReport report, long bytesPerSecond) {

@@ -7,7 +7,6 @@ import ember.core.routing.PriorityLevel;
 import ember.core.routing.SlowLinkSettings;
 import ember.core.routing.Tier;
 import java.util.Iterator;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +59,8 @@ final class EmberAttackStrategy implements AttackStrategy {
         hasSlowLinks
             ? localJunk.listReports(this::drawLocalReport).stream()
             : JunkSupply.generateReports(
-                isFirstToPhone && supply.canDoubleSpend() ? LARGE_REPORT_COUNT : 0, supply::drawLargeJunk);
+                isFirstToPhone && supply.canDoubleSpend() ? LARGE_REPORT_COUNT : 0,
+                supply::drawLargeJunk);
     ConnectionJunk junk = new ConnectionJunk();
     // The first connection uses up the allowances of the priority classes.
     return Stream.concat(

@@ -26,6 +26,9 @@ final class JunkSupply {
 
   private static final int LARGE_TOKEN_COUNT = 17;
 
+  /** A new relay takes one report of this size beyond its allowance. */
+  private static final long MAX_LARGE_BYTES = 23_000_000;
+
   private static final double MIN_SLOW_LINK_TOKEN_COUNT = 2;
   private static final double MAX_SLOW_LINK_TOKEN_COUNT = 4;
 
@@ -136,7 +139,8 @@ final class JunkSupply {
 
   /** Returns fresh junk of nearly the largest size in the pool, or null if the draws find none. */
   @Nullable HostileReport drawLargeJunk() {
-    return drawSizedJunk(ReportKind.NORMAL, LARGE_TOKEN_COUNT * getTokenBytes());
+    return drawSizedJunk(
+        ReportKind.NORMAL, Math.min(MAX_LARGE_BYTES, LARGE_TOKEN_COUNT * getTokenBytes()));
   }
 
   private @Nullable HostileReport drawSizedJunk(ReportKind kind, long sizeBytes) {
