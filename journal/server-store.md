@@ -120,7 +120,20 @@ machine the two gave 71%, 70%, 83% and 86%, 86%, 83%.
 Giving enrollment to one server needs an operator never to start two. Instead a server writes a
 claim, lists the claims, and goes on only if it sees no other; then it records the enrollment, which
 retries read first. Deleting a losing claim looked simpler, but a retry by the winner could then
-delete its own claim and let the rival in. `EnrollmentsTest` runs 1,024 schedules.
+delete its own claim and let the rival in.
+
+That refused both phones for good when each server saw the other's claim. Servers now agree in rounds:
+write a claim, list, adopt the leading claim, and decide once no other request is in this round or the
+one before. My first design decided after one unopposed round. That is unsafe: a late rival sees both
+claims, cannot tell that one has won, and can win the next round. A server must also write its own
+claim before it advances, since a listing is no snapshot. An uncontended enrollment costs one more write
+and listing. `EnrollmentsTest` runs 1,024 schedules, and each has exactly one winner.
+
+## Conflict allowances at a start
+
+Batches already carried the charges, for other servers. A start now replays them by the batch's time,
+at an account's first use, when its limit is known. Charges since the last batch are still lost in a
+crash; a write for each would let junk cost the store more than it costs the sender.
 
 ## Garage
 
@@ -154,6 +167,49 @@ A fixed request timeout cannot tell a 100 MB upload from a hung node, and a bloc
 no timeout at all. Hedged requests would double the load at peak. So a request that takes a second
 triggers one shared probe, and is abandoned only if the probe fails.
 
+## Latency and throughput on Garage
+
+Garage 2.2.0's source corrected two guesses above. It pings every 15 s and drops a peer after five
+failures, so a hung node stays in use for over a minute, whatever the ping timeout. And every PUT starts
+with a quorum read, so writes wait for the RPC timeout too.
+
+A probe on one loaded machine, with the S3 client alone and 2 s for each cell, separated the two limits:
+
+| Requests a second | 1 thread | 12 | 48 |
+|---|---|---|---|
+| GET, 20 kB | 20 | 262 | 1,174 |
+| PUT, 1 kB (inline in the metadata) | 17 | 255 | 322 |
+| PUT, 200 kB | 21 | 96 | 100 |
+
+Reads wait about 40 ms; Garage never sets `TCP_NODELAY`. So audit and export now use 48 threads, and
+went from 70 to 80 reports a second (one shared machine) to about 400 (four machines). Writes are bound
+by serial metadata commits, of which a PUT over 3 kB makes five before any index update, so more threads
+gain nothing. Only packing would. It was again not built: the 5% of reports that reach two servers
+in a fault run would be stored twice, and a released server could not read the bucket.
+
+| Change | Measured |
+|---|---|
+| A visit's three cache updates run at once. Partials are deleted, and a phone's unknown batches checked, in the background. A batch's three PUTs open together, and each body waits for the one before. Small files overlap more while a node is down. | Together, on one machine with two pauses of 14 s, one run each: 2,407 to 3,440 receipts, p99 10.2 to 5.1 s, 33 to 8 second receipts |
+| The same on three machines, with `rpc_timeout_msec = 1500` | Worst interval with one fault 24.8 s; 13,250 receipts, 1,210 of them second ones |
+| The timeout back at 1,000, and the survivor that reads promptly is preferred | 15.1 s; 16,013 receipts, 758 second ones. The two were changed together. |
+| Permits by size: 3 large files in flight for each server, not 12 | See below. The share of a plain client was 74% to 120% before and 66% to 86% after, at another scale and load. |
+
+The documented setup had never run with reports of 2 to 20 MB on three machines. With no fault, 36
+uploads of three blocks each queued past the RPC timeout: 200 reports took about a minute, at a p99 of
+35 s. After a failed block Garage neither reads the rest of the body nor answers, which would hold a
+thread for 10 minutes, and a GET ends early in the same case. Uploads now have a 10 s stall timeout and
+downloads resume. With fewer permits, 245 reports took as long, at a p99 of 27 s. A 2 s RPC timeout
+removed the errors but not the latency (31 s).
+
+Both latency targets are still missed. With 160 reports outstanding and 45 stored a second, the queue
+alone is 3.5 s. A courier on a hung server loses 5 s more, and one on a busy server also leaves after
+5 s and joins another queue. A keepalive message would stop the second case, but a released phone closes
+the link on an unknown message, so it needs negotiation. It is untried.
+
+Second receipts come from those moves, and are harmless: the object is the same, no token counts as
+spent twice (`ConflictTest`), and the archive uses the earlier batch. Avoiding them would need a claim on
+each report, which a hung server would hold.
+
 ## Replacing a Garage disk
 
 A later run, as processes on one machine, erased all three nodes in turn and lost none of 17,056
@@ -180,9 +236,13 @@ and C while B was down. Then C was erased, A was stopped, and B and C were start
 | A new ID | 503, also 30 s after `skip-dead-nodes` | Once the layout is stable, B and C alone return all five. |
 | Its old `node_key` and layout, and an empty database | **404, and an empty listing with status 200** | B lists all five after `garage repair -a --yes tables`. |
 
-So a lost disk is safe, because the node key is lost with it, and a kept key is not. Ember has no
-check for the second case, so the manual forbids it. A restored older `meta/` should fail the same
-way; that was not run.
+So a lost disk is safe, because the node key is lost with it, and a kept key is not.
+[stale-replicas.md](stale-replicas.md) has the fix.
+
+On three machines, `garage layout history` reported a stable state when the new node had 5,181 of 8,060
+objects, and the count then stopped at 7,903 until a repair. A repair started 3 s after a restart copied
+nothing, because the peers had not reconnected. The criterion is now equal table counts, with the repair
+repeated.
 
 ## Restores
 
