@@ -11,7 +11,7 @@ public final class EmberSettings {
   public final SlowLinkSettings slowLink = new SlowLinkSettings();
 
   /** The allowance of an empty relay for promoted reports, as a share. */
-  public double promotedShare = 0.065;
+  public double promotedShare = 0.06;
 
   /** That allowance falls with this power of the free space. */
   public double taperExponent = 5.5;
@@ -32,7 +32,10 @@ public final class EmberSettings {
   public double promotedTurnoverDays = 3.5;
 
   /** The largest allowance for promoted reports that receipts open in this way, as a share. */
-  public double maxTurnoverShare = 0.035;
+  public double maxTurnoverShare = 0.07;
+
+  /** That allowance falls to zero at this share of free space, which is kept for scarce reports. */
+  public double scarceReserveShare = 0.1;
 
   /** The allowance for scarce reports grows by what receipts free in this many days. */
   public double scarceTurnoverDays = 0.1;
@@ -50,10 +53,10 @@ public final class EmberSettings {
    * A relay adds to the allowance of any tier the part of its free space that equals the part of
    * its reports that receipts delete in this many days.
    */
-  public double drainDays = 0.9;
+  public double drainDays = 1.3;
 
   /** A daily part below this does not count for {@link #drainDays}. */
-  public double minDailyDrainFraction = 0.05;
+  public double minDailyDrainFraction = 0.04;
 
   /** The time constant with which a spent allowance returns. */
   public double refillMinutes = 10;

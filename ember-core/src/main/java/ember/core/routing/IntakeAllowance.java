@@ -85,9 +85,10 @@ final class IntakeAllowance {
 
   /** Fills a buffer over days, or replaces what receipts delete. */
   private double computePromotedShare(double freeShare) {
+    double maxShare = Math.min(settings.maxTurnoverShare, freeShare - settings.scarceReserveShare);
     return Math.max(
         settings.promotedShare * StrictMath.pow(freeShare, settings.taperExponent),
-        Math.min(settings.maxTurnoverShare, settings.promotedTurnoverDays * getTurnoverShare()));
+        Math.min(maxShare, settings.promotedTurnoverDays * getTurnoverShare()));
   }
 
   private double computeScarceShare(double freeShare) {

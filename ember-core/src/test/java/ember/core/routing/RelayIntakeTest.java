@@ -67,14 +67,19 @@ class RelayIntakeTest {
   }
 
   @Test
-  void receiptsReopenANearlyFullRelay() {
+  void receiptsReopenANearlyFullRelayExceptForTheScarceReserve() {
     relay.offerReports(1, MB, Tier.SCARCE);
-    relay.roomBytes = 25 * MB;
+    relay.roomBytes = 45 * MB;
     relay.advanceHours(6);
+    assertThat(relay.offerReports(40, MB, Tier.PROMOTED)).isZero();
 
     relay.policy.recordReceipt(relay.addRelayedReport(20 * MB));
-
     assertThat(relay.offerReports(40, MB, Tier.PROMOTED)).isGreaterThan(5 * MB);
+
+    relay.roomBytes = 25 * MB;
+    relay.advanceHours(1);
+    assertThat(relay.offerReports(40, MB, Tier.PROMOTED)).isLessThanOrEqualTo(MB);
+    assertThat(relay.offerReports(40, MB, Tier.SCARCE)).isGreaterThan(MB);
   }
 
   @Test
