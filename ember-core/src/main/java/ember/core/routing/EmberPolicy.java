@@ -32,16 +32,16 @@ public final class EmberPolicy implements RoutingPolicy {
   }
 
   EmberPolicy(EmberSettings settings, BufferView buffer, Random random, ByteString savedState) {
-    ranking = new OfferRanking(settings, buffer, links, random);
     slowLinks = new SlowLinkRules(settings.slowLink, buffer, links);
+    ranking = new OfferRanking(settings, buffer, links, slowLinks, random);
     cover = new CoverSelector(settings, buffer, slowLinks, random);
-    allowance = new IntakeAllowance(settings, buffer, links, random);
+    allowance = new IntakeAllowance(settings, buffer, links, slowLinks, random);
     if (buffer.getRole() == PhoneRole.COURIER) {
       ServerChunks chunks = new ServerChunks();
       selector = new CourierSelector(settings.courier, buffer, links, slowLinks, chunks);
       serverChunks = settings.courier.skipsServerChunks ? chunks : null;
     } else {
-      selector = new RelaySelector(settings, buffer, links, allowance);
+      selector = new RelaySelector(settings, buffer, links, slowLinks, allowance);
       serverChunks = null;
     }
     readState(savedState.asReadOnlyByteBuffer());

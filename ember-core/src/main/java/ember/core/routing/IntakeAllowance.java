@@ -35,11 +35,16 @@ final class IntakeAllowance {
   private int meetingCount;
   private long nextMeetingMillis;
 
-  IntakeAllowance(EmberSettings settings, BufferView buffer, LinkHistory links, Random random) {
+  IntakeAllowance(
+      EmberSettings settings,
+      BufferView buffer,
+      LinkHistory links,
+      SlowLinkRules slowLinks,
+      Random random) {
     this.settings = settings;
     this.buffer = buffer;
     this.links = links;
-    this.slowLinks = new SlowLinkRules(settings.slowLink, buffer, links);
+    this.slowLinks = slowLinks;
     this.random = random;
     this.spentBytes = new DecayingSum(settings.refillMinutes * TimeUnit.MINUTES.toMillis(1));
   }

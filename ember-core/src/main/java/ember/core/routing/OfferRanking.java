@@ -34,11 +34,16 @@ final class OfferRanking {
   /** The size of the largest report that the latest ranking marked as scarce. */
   private long maxScarceBytes = Long.MAX_VALUE;
 
-  OfferRanking(EmberSettings settings, BufferView buffer, LinkHistory links, Random random) {
+  OfferRanking(
+      EmberSettings settings,
+      BufferView buffer,
+      LinkHistory links,
+      SlowLinkRules slowLinks,
+      Random random) {
     this.settings = settings;
     this.buffer = buffer;
     this.links = links;
-    this.slowLinks = new SlowLinkRules(settings.slowLink, buffer, links);
+    this.slowLinks = slowLinks;
     this.random = random;
   }
 

@@ -19,11 +19,15 @@ final class RelaySelector implements Selector {
   private final IntakeAllowance allowance;
 
   RelaySelector(
-      EmberSettings settings, BufferView buffer, LinkHistory links, IntakeAllowance allowance) {
+      EmberSettings settings,
+      BufferView buffer,
+      LinkHistory links,
+      SlowLinkRules slowLinks,
+      IntakeAllowance allowance) {
     this.settings = settings;
     this.buffer = buffer;
     this.links = links;
-    this.slowLinks = new SlowLinkRules(settings.slowLink, buffer, links);
+    this.slowLinks = slowLinks;
     this.allowance = allowance;
   }
 
