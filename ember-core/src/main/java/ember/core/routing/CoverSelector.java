@@ -61,7 +61,7 @@ final class CoverSelector {
     if (nowMillis >= pendingUntilMillis) {
       creditBytes += settings.coverRatio * Math.min(pendingBytes, unitBytes);
       pendingBytes = 0;
-      pendingUntilMillis = nowMillis + LinkHistory.MIN_MEETING_INTERVAL_MILLIS;
+      pendingUntilMillis = nowMillis + MeetingCounter.MIN_INTERVAL_MILLIS;
     }
     if (tier == Tier.SCARCE && buffer.getRole() == PhoneRole.RELAY) {
       pendingBytes += (double) offer.sizeBytes();

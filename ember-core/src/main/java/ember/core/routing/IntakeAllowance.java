@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * receipts free it, and the usual link capacity.
  */
 final class IntakeAllowance {
-  static final int ENCODED_BYTES = 3 * DecayingSum.ENCODED_BYTES + Integer.BYTES + Long.BYTES;
+  static final int ENCODED_BYTES = 3 * DecayingSum.ENCODED_BYTES + MeetingCounter.ENCODED_BYTES;
 
   private static final double DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
   private static final double MEMORY_DAYS = 2;
@@ -32,8 +32,7 @@ final class IntakeAllowance {
   private final DecayingSum spentBytes;
   private final DecayingSum freedBytes = new DecayingSum(MEMORY_DAYS * DAY_MILLIS);
   private final DecayingSum promotedBytes = new DecayingSum(MEMORY_DAYS * DAY_MILLIS);
-  private int meetingCount;
-  private long nextMeetingMillis;
+  private final MeetingCounter meetings = new MeetingCounter(0);
 
   IntakeAllowance(
       EmberSettings settings,
@@ -55,14 +54,11 @@ final class IntakeAllowance {
   }
 
   private boolean isInTrial() {
-    return meetingCount <= settings.trialMeetingCount;
+    return meetings.getCount() <= settings.trialMeetingCount;
   }
 
   void recordMeeting(MeetingView meeting) {
-    if (meeting.getStartMillis() >= nextMeetingMillis) {
-      nextMeetingMillis = meeting.getStartMillis() + LinkHistory.MIN_MEETING_INTERVAL_MILLIS;
-      meetingCount++;
-    }
+    meetings.recordConnection(meeting);
   }
 
   double getRemainingBytes(Tier tier) {
@@ -122,7 +118,7 @@ final class IntakeAllowance {
    * starts at 0, when junk is nearly all that there is to copy.
    */
   private double computeQuietness(double thresholdShare) {
-    double warmUp = Math.min(1, meetingCount / settings.warmUpMeetingCount);
+    double warmUp = Math.min(1, meetings.getCount() / settings.warmUpMeetingCount);
     return Math.max(0, warmUp - getDailyShare(promotedBytes) / thresholdShare);
   }
 
@@ -152,14 +148,13 @@ final class IntakeAllowance {
     spentBytes.writeState(output);
     freedBytes.writeState(output);
     promotedBytes.writeState(output);
-    output.putInt(meetingCount).putLong(nextMeetingMillis);
+    meetings.writeState(output);
   }
 
   void readState(ByteBuffer input) {
     spentBytes.readState(input);
     freedBytes.readState(input);
     promotedBytes.readState(input);
-    meetingCount = input.getInt();
-    nextMeetingMillis = input.getLong();
+    meetings.readState(input);
   }
 }

@@ -24,9 +24,6 @@ final class LinkHistory {
 
   private static final long MIN_MEASURED_BYTES = 1_000_000;
 
-  /** Connections this close count as one meeting, so reconnects cannot replace a history. */
-  static final long MIN_MEETING_INTERVAL_MILLIS = 300_000;
-
   /** Connections this close are measured as one, so that short ones cannot hide a slow link. */
   private static final long RECONNECT_MILLIS = 5_000;
 
@@ -37,7 +34,7 @@ final class LinkHistory {
   private final float[] samples = new float[MAX_SAMPLE_COUNT];
 
   private int sampleCount;
-  private long nextSampleMillis;
+  private final MeetingCounter sampledMeetings = new MeetingCounter(0);
   private long reconnectDeadlineMillis;
   private long earlierTransferMillis;
   private long earlierTransferBytes;
@@ -93,8 +90,7 @@ final class LinkHistory {
     boolean isMeasured =
         meeting.getTransferMillis() >= MIN_MEASURED_MILLIS
             || meeting.getTransferBytes() >= MIN_MEASURED_BYTES;
-    if (isMeasured && meeting.getStartMillis() >= nextSampleMillis) {
-      nextSampleMillis = meeting.getStartMillis() + MIN_MEETING_INTERVAL_MILLIS;
+    if (isMeasured && sampledMeetings.recordConnection(meeting)) {
       addSample((float) computeCapacityBytes(meeting));
     }
     if (meeting.getTransferBytes() > 0) {

@@ -20,15 +20,11 @@ final class PriorityRanking {
   /** After those, one offer in this many is of a normal report. */
   static final int NORMAL_INTERVAL = 8;
 
-  /** Meetings closer than this count as one, so that reconnects cannot age a report. */
-  private static final long MIN_MEETING_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(5);
-
   private final PrioritySettings settings;
   private final BufferView buffer;
   private final PreviewQueues previews;
   private final Random random;
-  private int meetingNumber;
-  private long nextMeetingMillis;
+  private final MeetingCounter meetings;
 
   PriorityRanking(
       PrioritySettings settings, BufferView buffer, PreviewQueues previews, Random random) {
@@ -36,20 +32,19 @@ final class PriorityRanking {
     this.buffer = buffer;
     this.previews = previews;
     this.random = random;
+    int latestNumber = 0;
     for (HeldReport report : buffer.getReports()) {
-      meetingNumber = Math.max(meetingNumber, PriorityLevel.getMeetingNumber(report));
+      latestNumber = Math.max(latestNumber, PriorityLevel.getMeetingNumber(report));
     }
+    this.meetings = new MeetingCounter(latestNumber);
   }
 
   void recordMeeting(MeetingView meeting) {
-    if (meeting.getStartMillis() >= nextMeetingMillis) {
-      nextMeetingMillis = meeting.getStartMillis() + MIN_MEETING_INTERVAL_MILLIS;
-      meetingNumber++;
-    }
+    meetings.recordConnection(meeting);
   }
 
   int createCaptureState() {
-    return PriorityLevel.encodeState(PriorityLevel.TOP, meetingNumber);
+    return PriorityLevel.encodeState(PriorityLevel.TOP, meetings.getCount());
   }
 
   /** Returns the state of a copy that was taken at {@code level}. */
@@ -58,7 +53,7 @@ final class PriorityRanking {
         level == PriorityLevel.TOP
             && offer.kind() == ReportKind.PREVIEW
             && random.nextDouble() < settings.previewCoverProbability;
-    return PriorityLevel.encodeState(isCover ? level : Math.max(0, level - 1), meetingNumber);
+    return PriorityLevel.encodeState(isCover ? level : Math.max(0, level - 1), meetings.getCount());
   }
 
   int computeLevel(HeldReport report) {
@@ -102,7 +97,7 @@ final class PriorityRanking {
 
   private int computeCopyLevel(HeldReport report, int[] meetingCounts) {
     int level = PriorityLevel.getStateLevel(report);
-    return meetingNumber - PriorityLevel.getMeetingNumber(report) <= meetingCounts[level]
+    return meetings.getCount() - PriorityLevel.getMeetingNumber(report) <= meetingCounts[level]
         ? level
         : 0;
   }
