@@ -57,9 +57,12 @@ public final class EmberPolicy implements RoutingPolicy {
 
   private void readState(ByteBuffer input) {
     try {
-      if (input.hasRemaining() && input.get() <= STATE_VERSION) {
+      byte version = input.hasRemaining() ? input.get() : 0;
+      if (version == 1 || version == STATE_VERSION) {
         allowance.readState(input);
         links.readState(input);
+      }
+      if (version == STATE_VERSION) {
         cover.readState(input);
       }
     } catch (BufferUnderflowException truncated) {
