@@ -22,7 +22,7 @@ final class BatchSchedule {
   private final Deque<Assembly> queue = new ArrayDeque<>();
   private long oldestMillis;
   private long flushDueMillis;
-  private int urgentCount;
+  private int flushCount;
   private int uploadingVisitCount;
 
   BatchSchedule(LongSupplier elapsedMillis) {
@@ -48,8 +48,8 @@ final class BatchSchedule {
 
   private void requestFlush(long delayMillis) {
     long dueMillis = elapsedMillis.getAsLong() + delayMillis;
-    flushDueMillis = urgentCount == 0 ? dueMillis : Math.min(flushDueMillis, dueMillis);
-    urgentCount = queue.size();
+    flushDueMillis = flushCount == 0 ? dueMillis : Math.min(flushDueMillis, dueMillis);
+    flushCount = queue.size();
   }
 
   void addUploadingVisits(int countChange) {
@@ -64,7 +64,7 @@ final class BatchSchedule {
     boolean isBusy =
         uploadingVisitCount >= BUSY_VISIT_COUNT
             || queue.size() * 1000L >= waitedMillis * BUSY_REPORTS_PER_SECOND;
-    return (urgentCount > 0 && elapsedMillis.getAsLong() >= flushDueMillis)
+    return (flushCount > 0 && elapsedMillis.getAsLong() >= flushDueMillis)
         || queue.size() >= ReceiptFormat.MAX_REPORT_IDS
         || (isBusy && waitedMillis >= BUSY_DELAY_MILLIS);
   }
@@ -74,7 +74,7 @@ final class BatchSchedule {
     while (!queue.isEmpty() && reports.size() < ReceiptFormat.MAX_REPORT_IDS) {
       reports.add(queue.removeFirst());
     }
-    urgentCount = Math.max(0, urgentCount - reports.size());
+    flushCount = Math.max(0, flushCount - reports.size());
     return reports;
   }
 }

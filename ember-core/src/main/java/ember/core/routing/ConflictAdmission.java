@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides whether a courier takes a report with a tagged token. Such a report is nearly always
- * junk, so it gets only space that would stay empty. It is kept only in memory: after a restart the
+ * junk, so it gets only space that would stay empty. The state is kept only in memory: after a restart the
  * courier takes tagged reports until its buffer next fills.
  */
 final class ConflictAdmission {

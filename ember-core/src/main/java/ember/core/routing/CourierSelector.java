@@ -135,7 +135,7 @@ final class CourierSelector implements Selector {
   }
 
   @Override
-  public boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting) {
+  public boolean shouldCancelTransfer(MeetingView meeting) {
     return settings.cancelsOnSlowLink && isLinkRejected(meeting);
   }
 

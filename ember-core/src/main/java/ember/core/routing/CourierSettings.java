@@ -29,6 +29,6 @@ public final class CourierSettings {
   /** Whether a courier whose buffer fills refuses reports with a tagged token. */
   public boolean refusesConflicted = true;
 
-  /** Whether a courier without spare space cancels a transfer on such a link. */
+  /** Whether a courier without spare space cancels a transfer on a link far slower than usual. */
   public boolean cancelsOnSlowLink = true;
 }

@@ -54,7 +54,7 @@ final class CoverSelector {
       return STATE_ORDINARY;
     }
     if (drawsBySize()) {
-      return drawState(slowLinks.computeCoverProbability(offer.sizeBytes()));
+      return drawWithProbability(slowLinks.computeCoverProbability(offer.sizeBytes()));
     }
     double unitBytes = UNIT_SHARE * buffer.getCapacityBytes();
     long nowMillis = buffer.getElapsedMillis();
@@ -66,7 +66,7 @@ final class CoverSelector {
     if (tier == Tier.SCARCE && buffer.getRole() == PhoneRole.RELAY) {
       pendingBytes += (double) offer.sizeBytes();
     }
-    return drawState(Math.min(MAX_PROBABILITY, creditBytes / unitBytes));
+    return drawWithProbability(Math.min(MAX_PROBABILITY, creditBytes / unitBytes));
   }
 
   /** On slow links nearly all scarce reports that arrive whole are junk, so they earn no credit. */
@@ -74,7 +74,7 @@ final class CoverSelector {
     return buffer.getRole() == PhoneRole.RELAY && slowLinks.hasSlowSamples();
   }
 
-  private int drawState(double coverProbability) {
+  private int drawWithProbability(double coverProbability) {
     return random.nextDouble() < coverProbability ? STATE_COVER : STATE_ORDINARY;
   }
 

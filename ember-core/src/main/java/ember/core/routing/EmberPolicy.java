@@ -132,7 +132,7 @@ public final class EmberPolicy implements RoutingPolicy {
 
   @Override
   public boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting) {
-    return selector.shouldCancelTransfer(remainingBytes, meeting);
+    return selector.shouldCancelTransfer(meeting);
   }
 
   @Override

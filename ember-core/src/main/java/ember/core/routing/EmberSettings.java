@@ -22,7 +22,7 @@ public final class EmberSettings {
   /** A sender marks reports as scarce until they reach this share. */
   public double markedScarceShare = 0.011;
 
-  /** In this many first meetings a relay takes every tier alike, as a trial by hand expects. */
+  /** In this many first meetings a relay also takes ordinary reports, so a manual test works. */
   public int trialMeetingCount = 2;
 
   /** Receipts that free less than this share a day open no allowance. */

@@ -24,7 +24,9 @@ final class OfferRanking {
   /** Claims of scarce reports are ignored while recent ones exceed this share of the buffer. */
   private static final double MAX_CLAIMED_SHARE = 0.01;
 
-  private final DecayingSum claimedScarceBytes = new DecayingSum(600_000);
+  private static final long CLAIM_DECAY_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+  private final DecayingSum claimedScarceBytes = new DecayingSum(CLAIM_DECAY_MILLIS);
   private final EmberSettings settings;
   private final BufferView buffer;
   private final LinkHistory links;

@@ -103,13 +103,6 @@ public final class PriorityPolicy implements RoutingPolicy {
   }
 
   @Override
-  public void recordIntake(HeldReport report, long sizeBytes) {
-    if (!PriorityLevel.hasState(report)) {
-      normal.recordIntake(report, sizeBytes);
-    }
-  }
-
-  @Override
   public void recordCompletion(HeldReport report) {
     if (isPreview(report)) {
       previews.addPreview(report);

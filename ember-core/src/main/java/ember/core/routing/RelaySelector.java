@@ -97,7 +97,7 @@ final class RelaySelector implements Selector {
   }
 
   @Override
-  public boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting) {
+  public boolean shouldCancelTransfer(MeetingView meeting) {
     return isLinkRejected(meeting);
   }
 

@@ -19,7 +19,7 @@ interface Selector {
     return true;
   }
 
-  boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting);
+  boolean shouldCancelTransfer(MeetingView meeting);
 
   boolean shouldDiscardPartial(long idleMillis, boolean isUploaded);
 }
