@@ -64,20 +64,16 @@ final class CourierJunk {
     for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
       List<JunkReport> reports =
           pool.getReports(random.nextInt(pool.getMemberCount())).getReports(ReportKind.NORMAL);
-      if (!reports.isEmpty() && isTagged(Tampering.pickRandom(reports, random))) {
+      if (!reports.isEmpty() && Tampering.pickRandom(reports, random).isTagged(receipts)) {
         taggedCount++;
       }
     }
     return taggedCount;
   }
 
-  private boolean isTagged(JunkReport junk) {
-    return receipts.isTokenConflicted(junk.getFirstTokenFingerprint());
-  }
-
   private List<JunkReport> listUntagged(int memberIndex) {
     return pool.getReports(memberIndex).getReports(ReportKind.NORMAL).stream()
-        .filter(junk -> !isTagged(junk))
+        .filter(junk -> !junk.isTagged(receipts))
         .toList();
   }
 }

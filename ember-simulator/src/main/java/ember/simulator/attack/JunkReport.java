@@ -1,6 +1,7 @@
 package ember.simulator.attack;
 
 import com.google.protobuf.ByteString;
+import ember.core.buffer.ReceiptStore;
 import ember.core.crypto.LabelledHasher;
 import ember.core.network.ReportKind;
 import ember.core.report.Manifest;
@@ -53,8 +54,9 @@ final class JunkReport {
     return tokens;
   }
 
-  long getFirstTokenFingerprint() {
-    return firstTokenFingerprint;
+  /** Returns whether a batch in {@code receipts} tags the first token. */
+  boolean isTagged(ReceiptStore receipts) {
+    return receipts.isTokenConflicted(firstTokenFingerprint);
   }
 
   PaidManifest getPaidManifest() {

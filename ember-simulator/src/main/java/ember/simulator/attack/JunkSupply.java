@@ -121,7 +121,7 @@ final class JunkSupply {
   }
 
   private boolean isTagged(JunkReport junk) {
-    return environment.receiptStore().isTokenConflicted(junk.getFirstTokenFingerprint());
+    return junk.isTagged(environment.receiptStore());
   }
 
   /**

@@ -1,7 +1,6 @@
 package ember.simulator.attack;
 
 import ember.simulator.scenario.MeetingTable;
-import java.util.stream.IntStream;
 
 /** What hostile phones know of a city's radios, which any of them can measure. */
 public final class LinkSurvey {
@@ -12,15 +11,15 @@ public final class LinkSurvey {
 
   /** Returns whether more than three quarters of the meetings between phones are slow. */
   public static boolean hasSlowLinks(MeetingTable meetings, long tokenBytes) {
-    return IntStream.range(0, meetings.size())
-            .filter(index -> !meetings.isServerVisit(index))
-            .map(
-                index ->
-                    meetings.getCapacityBytes(index) < SLOW_MEETING_TOKEN_COUNT * tokenBytes
-                        ? 1
-                        : 0)
-            .average()
-            .orElse(0)
-        > 0.75;
+    long slowBytes = SLOW_MEETING_TOKEN_COUNT * tokenBytes;
+    long meetingCount = 0;
+    long slowCount = 0;
+    for (int index = 0; index < meetings.size(); index++) {
+      if (!meetings.isServerVisit(index)) {
+        meetingCount++;
+        slowCount += meetings.getCapacityBytes(index) < slowBytes ? 1 : 0;
+      }
+    }
+    return 4 * slowCount > 3 * meetingCount;
   }
 }
