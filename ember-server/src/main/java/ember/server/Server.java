@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Server implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
-  private static final long BATCH_TIMER_MILLIS = 100;
+  private static final long INGEST_TIMER_MILLIS = 100;
   private static final long UPDATE_TIMER_MILLIS = 2_000;
 
   private final NetworkProfile profile;
@@ -114,8 +114,8 @@ public final class Server implements Closeable {
     Server server = new Server(directory, options);
     server.follower.loadStore();
     CacheUpdater.awaitUpdates(server.cacheUpdaters);
-    server.threads.repeatTask(BATCH_TIMER_MILLIS, server.ingest::checkBatchTimer);
-    server.threads.repeatTask(BATCH_TIMER_MILLIS, server.ingest::checkFetchTimer);
+    server.threads.repeatTask(INGEST_TIMER_MILLIS, server.ingest::checkBatchTimer);
+    server.threads.repeatTask(INGEST_TIMER_MILLIS, server.ingest::checkFetchTimer);
     server.threads.repeatTask(UPDATE_TIMER_MILLIS, server::updateInBackground);
     server.threads.repeatTask(UPDATE_TIMER_MILLIS, server.restoreDetector::scheduleChecks);
     return server;

@@ -55,12 +55,13 @@ public final class RestoreDetector {
   private synchronized void runChecks() {
     isScheduled.set(false);
     try {
-      for (VerifiedBatch batch;
-          (batch = uncheckedBatches.peek()) != null;
-          uncheckedBatches.remove()) {
+      VerifiedBatch batch;
+      while ((batch = uncheckedBatches.peek()) != null) {
         if (receipts.readBatch(batch.getId()) == null && ledger.lacksValidBatch(batch.getId())) {
           raiseAlert(batch);
         }
+        // Only now, so that a check that fails is repeated.
+        uncheckedBatches.remove();
       }
     } catch (IOException e) {
       LOGGER.debug("cannot yet check a phone's receipt: {}", e.getMessage());

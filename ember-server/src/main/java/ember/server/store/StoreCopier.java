@@ -94,12 +94,11 @@ public final class StoreCopier {
     }
   }
 
-  /** A partial is deleted when its report is saved. Nothing else is ever deleted. */
   private @Nullable InputStream openUnlessDeleted(String key) throws IOException {
     try {
       return source.openObject(key);
     } catch (NoSuchFileException e) {
-      if (key.startsWith("partials/")) {
+      if (ObjectStore.isPartialKey(key)) {
         return null;
       }
       throw e;
