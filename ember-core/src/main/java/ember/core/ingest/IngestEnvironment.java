@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
  * The clocks and threads that {@link Ingest} uses.
  *
  * @param elapsedMillis a monotonic clock, for rate limits and batch timing
- * @param unixMillis the time to display on receipts; it decides only the age of stored conflict charges
+ * @param unixMillis the time to display on receipts; it decides only the age of stored conflict
+ *     charges
  * @param batchExecutor writes batches, one at a time; it must not wait for {@code reportExecutor}
  * @param fetchSlotCount the limit of each {@link FetchScheduler}
  * @param tagsFirstSpends false only to measure the gain of {@link SpentTagQueue}

@@ -4,8 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides whether a courier takes a report with a tagged token. Such a report is nearly always
- * junk, so it gets only space that would stay empty. The state is kept only in memory: after a restart the
- * courier takes tagged reports until its buffer next fills.
+ * junk, so it gets only space that would stay empty. The state is kept only in memory: after a
+ * restart the courier takes tagged reports until its buffer next fills.
  */
 final class ConflictAdmission {
   /** Spans several trips, since a short trip ends with free space even where reports wait. */

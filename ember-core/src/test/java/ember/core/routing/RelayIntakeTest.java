@@ -156,6 +156,20 @@ class RelayIntakeTest {
   }
 
   @Test
+  void keepsTheLinkHistoryOfKnownStateVersionsOnly() {
+    relay.recordLinkHistory(WIFI_BYTES_PER_SECOND);
+    ByteString state = relay.policy.encodeState();
+    ByteString version1Body = state.substring(1, state.size() - CoverSelector.ENCODED_BYTES);
+    for (byte version : new byte[] {1, 0, 3, -1}) {
+      relay.restartPolicy(ByteString.copyFrom(new byte[] {version}).concat(version1Body));
+
+      assertThat(((EmberPolicy) relay.policy).getLinks().isKnown())
+          .as("version %d", version)
+          .isEqualTo(version == 1);
+    }
+  }
+
+  @Test
   void startsFromATruncatedState() {
     relay.recordLinkHistory(WIFI_BYTES_PER_SECOND);
     ByteString state = relay.policy.encodeState();
