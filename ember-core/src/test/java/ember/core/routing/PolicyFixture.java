@@ -10,8 +10,10 @@ import ember.core.report.ReportSummary;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** An {@link EmberPolicy} over a buffer and a clock that a test sets directly. */
@@ -45,6 +47,7 @@ final class PolicyFixture implements BufferView {
   private final Random random = new Random(1);
   private final List<HeldReport> reports = new ArrayList<>();
   private int reportCount;
+  final Set<ReportId> requestedIds = new HashSet<>();
   long capacityBytes = 300 * MB;
   long roomBytes = 290 * MB;
   long elapsedMillis;
@@ -110,8 +113,19 @@ final class PolicyFixture implements BufferView {
 
   HeldReport addReport(
       long sizeBytes, boolean isOwn, boolean isConflicted, int handoverCount, int routingState) {
+    return addReport(
+        ReportKind.NORMAL, sizeBytes, isOwn, isConflicted, handoverCount, routingState);
+  }
+
+  HeldReport addReport(
+      ReportKind kind,
+      long sizeBytes,
+      boolean isOwn,
+      boolean isConflicted,
+      int handoverCount,
+      int routingState) {
     ReportSummary summary =
-        new ReportSummary(createId(), sizeBytes, sizeBytes, ReportKind.NORMAL, LongList.of());
+        new ReportSummary(createId(), sizeBytes, sizeBytes, kind, LongList.of());
     RangeSet chunks = ChunkLayout.getAllChunks(sizeBytes);
     HeldReport report =
         new FixedReport(
@@ -142,6 +156,11 @@ final class PolicyFixture implements BufferView {
   @Override
   public Collection<HeldReport> getReports() {
     return reports;
+  }
+
+  @Override
+  public boolean isRequested(ReportId reportId) {
+    return requestedIds.contains(reportId);
   }
 
   @Override
