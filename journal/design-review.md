@@ -54,8 +54,7 @@ before and after the fault model was merged.
 
 | Finding | Why |
 |---|---|
-| Routing counts close connections as one meeting in three classes, and has its proportional grant in two. | The policy was being tuned, and a change in the order of random draws changes every published score. |
-| A partial of more than six ranges is marked uploaded although only six were offered. | It costs a courier efficiency. The sender keeps its copy. |
+| Routing has its proportional grant in two classes. | One draws for every report and the other only for a large one, and a change in the order of random draws changes every published score. |
 | The server and the testbed each have a `Measurement` and a roofline. | Their figures and targets differ; a shared type would hold little. |
 | The simulator's `Units` formats sizes as well as `ByteSizes`. | Charts need three significant digits and a choice of unit. |
 | Request lists are stored signature first, batches body first. | Changing a stored format gains nothing but symmetry. |
@@ -63,3 +62,46 @@ before and after the fault model was merged.
 | `Phone` is about 350 lines. | It is the embedding API, mostly Javadoc and delegation. |
 | A few public accessors and constants serve only tests, and `FakeDisk` is in main sources. | Tests of several modules use them. |
 | `World`, `City`, `Station`, `PhoneParts` and "cargo" are not technical terms, and several packages each have a `ReceiptIndex`, `DiskObserver` or `ReportPage`. | Most are package-private, and "cargo" is in the routing settings and the docs. |
+
+## Second review: the changes since 0.1.0
+
+Another model, which wrote none of them, read every change to main sources since 0.1.0 (about 5,200
+added lines), the whole `routing` package, and the docs other than the README and the pages on
+routing, threats, previews, the simulator and the testbed. It ran the duplicate finder, a link check
+and `scripts/time-commands`, whose times were close to the documented ones. It did not read the new
+tests, and ran nothing against S3.
+
+It found no bug that loses a report. It checked the claim election and the read leases only by
+reading, which is weak evidence for a distributed protocol.
+
+Published scores were being computed, so no fix could change a simulation. Four runs of `district
+--phones 200 --couriers 4 --days 5` wrote byte-identical `summary.json` and `reports.csv` before and
+after: with previews and requests, without previews, and twice with `--wifi-share 0`.
+
+### Fixed
+
+| Finding | Fix |
+|---|---|
+| A policy state whose first byte was 0 or above 127 was read as valid, and version 1 was read only through the handler for truncated input. No test covered version 1. | Each version is read explicitly, and tested. |
+| Three classes counted close connections as one meeting, with two copies of the interval. | `MeetingCounter` |
+| A policy had four instances of `SlowLinkRules`. | One is passed in. |
+| The name of the only deletable directory stood in three classes, and the attacker's test for a tagged token in two. | `ObjectStore.isPartialKey`, `JunkReport.isTagged` |
+| An override forwarded to an empty method, and both selectors ignored a parameter. | Removed. |
+| `IngestEnvironment` said that no decision depends on the wall clock, which now ages stored conflict charges. | Corrected, with other stale comments and names. |
+| The docs said that an invitation race may refuse both phones, that the server offers nothing, and that a courier takes whatever fits. | Corrected. |
+
+The first review's finding on partials of more than six ranges had been fixed by `UploadOfferSource`.
+
+### Left
+
+| Finding | Why |
+|---|---|
+| A courier takes urgent reports into their priority class, where none is drawn as cover. An urgent report that it offers is therefore its own, unless the urgent budget had refused it. Found by reading, and not measured. | A fix changes the simulation results. |
+| A courier earns cover only by capturing, so any promoted offer from it shows that it has captured something. | The same. A peer must first guess the role. |
+| A server's start waits at most 1 s for the list of couriers, where it used to wait for all of it. On a slow store, the first courier may get the allowance of an ordinary phone. | The bound lets a server start while a node is down. Each visit waits again. |
+| `ConflictLimiter` keeps an account's stored charges in memory until its next conflict, for ever if there is none. | It is one small record for each batch and account with a conflict. |
+| A search by ID or hash ignores the filter by kind. | It names one report, and the docs say so. |
+| `EmberPolicy` has three fit factors, and `PriorityPolicy` forwards most of its methods to it. | Each factor was tuned apart. Merging the policies is a redesign. |
+| `PrioritySettings.urgentRelayHours` is 0, and no test, variant or option sets it. | It is a documented trade-off, but only a rebuild can turn it on. |
+| `tagsFirstSpends` is a switch in the ingest core that only the simulator turns off. | It reproduces a published ablation, as the policy's settings do. |
+| `S3Store` both orders writes and confirms reads, and `ObjectStore` names a directory of the ledger. | Both parts work on the same `S3Replicas`, and a split would need the Garage tests to be run again. |
