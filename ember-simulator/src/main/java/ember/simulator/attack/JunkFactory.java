@@ -5,6 +5,7 @@ import ember.core.network.NetworkProfile;
 import ember.core.network.ReportKind;
 import ember.core.report.ManifestSigner;
 import ember.core.token.Token;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -23,27 +24,46 @@ record JunkFactory(NetworkProfile profile, ManifestSigner signer, JunkContent co
   /** Spends every token once. Small, preview and urgent tokens each pay for a report alone. */
   List<JunkReport> spendTokens(List<Token> tokens) {
     List<JunkReport> reports = new ArrayList<>();
-    List<Token> group = new ArrayList<>();
+    List<Integer> group = new ArrayList<>();
+    long groupBytes = 0;
     int groupCount = 0;
-    for (Token token : tokens) {
-      Denomination denomination = getDenomination(token);
+    for (int index = 0; index < tokens.size(); index++) {
+      Denomination denomination = getDenomination(tokens.get(index));
       if (denomination.kind() != ReportKind.NORMAL
           || denomination.faceValueBytes() < profile.getTokenBytes()) {
-        addReport(reports, List.of(token));
+        addReport(reports, tokens.subList(index, index + 1));
         continue;
       }
-      group.add(token);
+      group.add(index);
+      groupBytes += denomination.faceValueBytes();
       long targetBytes = REPORT_SIZES[groupCount % REPORT_SIZES.length] * profile.getTokenBytes();
-      if (sumFaceValueBytes(group) >= Math.min(targetBytes, profile.getReportLimitBytes())) {
-        addReport(reports, List.copyOf(group));
+      if (groupBytes >= Math.min(targetBytes, profile.getReportLimitBytes())) {
+        addReport(reports, selectTokens(tokens, group));
+        groupBytes = 0;
         group.clear();
         groupCount++;
       }
     }
     if (!group.isEmpty()) {
-      addReport(reports, group);
+      addReport(reports, selectTokens(tokens, group));
     }
     return reports;
+  }
+
+  /** Returns a view, so that a list which parses its tokens on demand keeps them off the heap. */
+  private static List<Token> selectTokens(List<Token> tokens, List<Integer> indexes) {
+    List<Integer> selected = List.copyOf(indexes);
+    return new AbstractList<>() {
+      @Override
+      public Token get(int index) {
+        return tokens.get(selected.get(index));
+      }
+
+      @Override
+      public int size() {
+        return selected.size();
+      }
+    };
   }
 
   private void addReport(List<JunkReport> reports, List<Token> tokens) {

@@ -1,13 +1,17 @@
 package ember.testbed.node;
 
 import com.google.protobuf.ByteString;
+import ember.core.crypto.SigningKey;
 import ember.core.token.Token;
 import ember.disk.Disk;
 import ember.disk.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,33 +30,50 @@ public final class TokenPool {
     Map<Integer, ByteString> contentsByMember = new HashMap<>();
     for (String name : disk.listNames(directory)) {
       int memberIndex = Integer.parseInt(name);
-      contentsByMember.put(memberIndex, readFile(memberIndex));
+      contentsByMember.put(memberIndex, ByteString.copyFrom(disk.readFile(getFile(memberIndex))));
     }
     return contentsByMember;
   }
 
   public void writeFile(int memberIndex, ByteString content) throws IOException {
-    disk.writeAtomically(directory.resolve(Integer.toString(memberIndex)), content.toByteArray());
+    disk.writeAtomically(getFile(memberIndex), content.toByteArray());
   }
 
   void writeTokens(int memberIndex, List<Token> tokens) throws IOException {
     writeFile(memberIndex, ByteString.copyFrom(tokens.stream().map(Token::encode).toList()));
   }
 
+  /** Returns a view of the mapped file, whose pages all hostile processes of a machine share. */
   List<Token> readTokens(int memberIndex) {
-    try {
-      ByteString content = readFile(memberIndex);
-      List<Token> tokens = new ArrayList<>();
-      for (int offset = 0; offset < content.size(); offset += Token.ENCODED_BYTES) {
-        tokens.add(Token.parse(content.substring(offset, offset + Token.ENCODED_BYTES)));
-      }
-      return tokens;
+    try (FileChannel file = FileChannel.open(getFile(memberIndex))) {
+      ByteBuffer content = file.map(MapMode.READ_ONLY, 0, file.size());
+      return new AbstractList<>() {
+        @Override
+        public Token get(int index) {
+          return parseToken(content.slice(index * Token.ENCODED_BYTES, Token.ENCODED_BYTES));
+        }
+
+        @Override
+        public int size() {
+          return content.capacity() / Token.ENCODED_BYTES;
+        }
+      };
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private ByteString readFile(int memberIndex) throws IOException {
-    return ByteString.copyFrom(disk.readFile(directory.resolve(Integer.toString(memberIndex))));
+  /** Copies the public key, since a manifest keeps it and a slice would keep the whole token. */
+  private static Token parseToken(ByteBuffer encoded) {
+    Token token = Token.parse(ByteString.copyFrom(encoded));
+    ByteString publicKey = ByteString.copyFrom(token.key().publicKey().asReadOnlyByteBuffer());
+    return new Token(
+        token.denominationIndex(),
+        new SigningKey(token.key().privateKey(), publicKey),
+        token.issuerSignature());
+  }
+
+  private Path getFile(int memberIndex) {
+    return directory.resolve(Integer.toString(memberIndex));
   }
 }
