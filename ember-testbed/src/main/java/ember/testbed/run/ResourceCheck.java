@@ -20,6 +20,10 @@ final class ResourceCheck {
   private static final long PHONE_MEMORY_BYTES = 50L << 20;
   private static final long RUNNER_AND_SERVER_MEMORY_BYTES = 512L << 20;
   private static final int PHONE_DESCRIPTOR_COUNT = 5;
+
+  /** A phone's threads, and the runner's thread that waits for its process, with some slack. */
+  private static final int PHONE_THREAD_COUNT = 17;
+
   private static final int RUNNER_DESCRIPTOR_COUNT = 256;
 
   /** The tokens, the settings and the history of a phone, which no byte scale shrinks. */
@@ -27,7 +31,7 @@ final class ResourceCheck {
 
   private ResourceCheck() {}
 
-  record Limits(long memoryBytes, long diskBytes, long descriptorCount) {}
+  record Limits(long memoryBytes, long diskBytes, long descriptorCount, long threadCount) {}
 
   static Limits measureLimits(Path outputDirectory) throws IOException {
     Path existing = outputDirectory;
@@ -40,7 +44,18 @@ final class ResourceCheck {
     return new Limits(
         Math.min(os.getTotalMemorySize(), readAvailableMemoryBytes()),
         Files.getFileStore(existing).getUsableSpace(),
-        os.getMaxFileDescriptorCount());
+        os.getMaxFileDescriptorCount(),
+        readFreeThreadCount());
+  }
+
+  /** Each thread takes a process ID. The fourth field of loadavg is "running/existing". */
+  private static long readFreeThreadCount() throws IOException {
+    Path limitFile = Path.of("/proc/sys/kernel/pid_max");
+    if (!Files.exists(limitFile)) {
+      return Long.MAX_VALUE;
+    }
+    String existingCount = Files.readString(Path.of("/proc/loadavg")).split("[ /]", -1)[4];
+    return Long.parseLong(Files.readAllLines(limitFile).get(0)) - Long.parseLong(existingCount);
   }
 
   /** Java's own figure for free memory leaves out the page cache, which the kernel gives up. */
@@ -63,6 +78,11 @@ final class ResourceCheck {
         phoneCount,
         (limits.descriptorCount() - RUNNER_DESCRIPTOR_COUNT) / PHONE_DESCRIPTOR_COUNT,
         "a limit of " + limits.descriptorCount() + " open files (ulimit -n)");
+    checkPhoneCount(
+        scenario,
+        phoneCount,
+        limits.threadCount() / PHONE_THREAD_COUNT,
+        limits.threadCount() + " free process IDs (kernel.pid_max)");
     checkPhoneCount(
         scenario,
         phoneCount,

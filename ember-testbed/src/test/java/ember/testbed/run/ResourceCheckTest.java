@@ -17,7 +17,7 @@ final class ResourceCheckTest {
 
   @Test
   void namesAByteScaleThatThenFits() {
-    Limits limits = new Limits(100 * GIGABYTE, 40 * GIGABYTE, 20_000);
+    Limits limits = new Limits(100 * GIGABYTE, 40 * GIGABYTE, 20_000, 30_000);
 
     assertThatIOException()
         .isThrownBy(() -> checkDistrict(1, limits))
@@ -29,15 +29,25 @@ final class ResourceCheckTest {
   @Test
   void namesThePhonesAndMachinesThatFitInMemory() {
     assertThatIOException()
-        .isThrownBy(() -> checkDistrict(0.01, new Limits(24 * GIGABYTE, 40 * GIGABYTE, 20_000)))
+        .isThrownBy(
+            () -> checkDistrict(0.01, new Limits(24 * GIGABYTE, 40 * GIGABYTE, 20_000, 30_000)))
         .withMessageContaining("447 phones would fit, or this scenario on 3 machines");
   }
 
   @Test
   void namesTheOpenFileLimit() {
     assertThatIOException()
-        .isThrownBy(() -> checkDistrict(0.01, new Limits(100 * GIGABYTE, 40 * GIGABYTE, 1024)))
+        .isThrownBy(
+            () -> checkDistrict(0.01, new Limits(100 * GIGABYTE, 40 * GIGABYTE, 1024, 30_000)))
         .withMessageContaining("1024 open files");
+  }
+
+  @Test
+  void namesTheProcessIdLimit() {
+    assertThatIOException()
+        .isThrownBy(
+            () -> checkDistrict(0.01, new Limits(100 * GIGABYTE, 40 * GIGABYTE, 20_000, 15_000)))
+        .withMessageContaining("15000 free process IDs");
   }
 
   private static void checkDistrict(double byteScale, Limits limits) throws IOException {
