@@ -45,7 +45,7 @@ public final class EmberProcesses implements AutoCloseable {
   public ProcessBuilder buildCommand(Object... arguments) {
     List<String> command = new ArrayList<>();
     command.addAll(List.of(JAVA, "-XX:+UseSerialGC", "-XX:SharedArchiveFile=" + CLASS_ARCHIVE));
-    if (!RSA_COMMANDS.contains(arguments[0].toString())) {
+    if (arguments.length > 0 && !RSA_COMMANDS.contains(arguments[0].toString())) {
       command.add("-XX:TieredStopAtLevel=1");
     }
     command.addAll(List.of("-jar", JAR));
