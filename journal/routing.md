@@ -34,7 +34,7 @@ A second effect raises the share in buffers above the share of intake. Evidence 
 copies, and one delivery deletes them all. Freshly double-spent junk has one copy, and waits until
 its holder meets a courier. In `district` junk is about 12% of intake and 30% of buffers (*model*).
 
-## What each mechanism gains
+## What each mechanism gained in release 0.1.0
 
 Scores in the simulator with one mechanism removed (`--policy ember-no-NAME`), under `all`, on seed
 101. The route column is a city of 4,000 phones and 2 couriers; the others are the presets. These are
@@ -79,7 +79,8 @@ On cities of 4,000 phones, seed 1. *Own* is the share of promoted reports that a
 | 100%, never ending: the hint says nothing | 53.9 | 35.7 | 2% | 21.6 |
 
 Whatever lets an honest relay prefer a reporter's own reports also tells a hostile one which they
-are. Preferring them is the only defence against paid junk that was found, so the default keeps it.
+are. Preferring them is the only defence against paid junk that was found, so release 0.1.0 kept it. That
+broke the rule that no field may reveal a reporter; journal/cover.md has the design that replaced it.
 
 ## Designs that lost
 
@@ -133,3 +134,62 @@ are. Preferring them is the only defence against paid junk that was found, so th
 - A courier that is more than half full, and whose links could fill it, discards a partial after an
   idle hour without uploading it. The sender keeps its copy, so no promise depends on the partial.
 - The server lists its partials to enrolled couriers, as offers that are never fetched.
+
+## The allowance after 0.1.0
+
+Release 0.1.0 saved 51% on a quiet line of districts with no attacker, against 72% for `epidemic`.
+Its allowance never exceeded 8% of a buffer, and a boundary between districts has only about 17 fast
+meetings a day. Two signals now open every tier, in proportion to free space: few promoted reports
+arrive (`quiet`), or receipts delete a large part of what the phone holds each day (`drain`). An
+attacker can only close the first. No signal of attack is used, since an attacker would simply avoid
+raising it.
+
+The form was chosen by CMA-ES over a new abstract model (nine cities, a second for each evaluation;
+within 2 points of the simulator except on the quiet line, where it was 13 too high). Constants were
+then set by two-level regressions in the simulator. The search dropped a constant allowance for
+ordinary reports and the refill term. A slow start over the first 25 meetings gained in the model and
+nothing in the simulator, so it was removed.
+
+Each row removes one mechanism, as a mean of two tuning seeds. `warrel` has 2,000 phones and one
+courier, so its score is noisy by about 1 point; its other two columns are not.
+
+| Removed | `warrel` | its off-phone | its relay junk | `district` | Lightly loaded line |
+|---|---|---|---|---|---|
+| Nothing | 72.1 | 76.5 | 16.6 | 67.7 | 44.6 |
+| `cover` | 72.6 | 83.1 | 15.7 | 69.1 | 45.3 |
+| `scarce` | 74.4 | 57.9 | 13.8 | 68.1 | 44.3 |
+| `turnover` | 72.0 | 78.1 | 16.8 | 68.6 | 45.0 |
+| `quiet` | 72.8 | 76.4 | 16.2 | 67.9 | 46.3 |
+| `drain` | 72.3 | 77.0 | 16.6 | 67.1 | 27.2 |
+| `claim-limit` | 71.9 | 71.3 | 17.4 | 67.7 | 43.4 |
+| `tiers` | 70.1 | 70.9 | 19.1 | 67.9 | 44.0 |
+
+`turnover` pays on the route, which is not in this table. `quiet` pays only with no attacker.
+
+On the quiet line with no attacker, `drainDays` of 0.2, 0.6 and 1.5 gave 52.0, 61.5 and 64.8. Opening
+everything from the first meeting gave 70.3. The final constants give 71.7 on seed 101.
+
+Keeping the last tenth of a buffer for scarce reports lifted a small route's off-phone share from 89.4
+to 92.3 at no cost in score. Ignoring handover claims on links that honest relays cancel was not
+measured by itself; it is part of `claim-limit`.
+
+**Tuning is exhausted.** With every constant fitted to one city alone, the model gains 2.2 points on
+the route and nothing in `district`. Faster refill gained a point on 4,000-phone routes, but the full
+preset scored 54.3 before it (seed 1) and 53.8 after it (seed 101), so that gain is not confirmed.
+
+### The attack on the baselines was not adapted to tags
+
+Tags at the first spend (journal/couriers.md) help every policy. The attack on `ember` was adapted to
+them, and the attack on the baselines was not: it still prefers shared junk, which tags now stop. So
+`spray-and-wait` rose from 51.7 to 63.8 in `district`, and overtook `ember` where hostile phones crowd
+the couriers. A probe swapped the attacks, on seeds 1 and 2 of that city:
+
+| | Shared junk | Fresh junk on untagged tokens |
+|---|---|---|
+| `ember` | 56.9 | **45.7** |
+| `spray-and-wait` | **50.7** | 32.3 |
+| `epidemic` | **41.8** | 29.1 |
+
+Bold is what `all` does. The baselines' published scores are therefore too high in small cities. The
+attack was left as it is, because the change was found while looking at a failed comparison and would
+reverse it. It should be made for its own sake, with every baseline run again.
