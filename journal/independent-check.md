@@ -120,3 +120,74 @@ test in the repository. Both seeds then passed at f93d67f; docs/verification.md 
 
 The change to `DiskFaultTest`, which had expected the full-disk exception, was read by a second
 model. The test now requires in one meeting what it allowed two for, so it is stricter.
+
+## The check of the changes since 0.1.0
+
+A second model, which also wrote none of the product, repeated the check and added the S3 store.
+It found no fault in the product. docs/verification.md has the counts.
+
+| Change | Promise | Judged by |
+|---|---|---|
+| One sync for each report; fetch slots | 1 and 4 | The first harness, and reading. No run had more visits than slots. |
+| Conflict allowances survive a restart | A restart refills nothing, and the delay ends | 55 conflicting reports: 51 saved, none more after a kill, then one every 36 s across further kills |
+| Tags at the first spend; couriers refuse tagged reports | 4 | Restored phones in both harnesses, and reading |
+| Every range of a partial is uploaded | 4 | Reading |
+| The shorter of two opposite transfers gets a slow link | No deadlock | Reading |
+| Reads at every S3 endpoint; leases | No audit, backup or list is short; no code is revived; no false restore alert | The second harness |
+| The invitation race | Exactly one phone enrolls | Pairs of phones at two servers, also of different versions |
+| The upgrade and the dashboard's index | What 0.1.0 stored stays whole | Audit, a continued bag, and a search for each original before and after |
+
+| Harness | Seed | Commit | Result |
+|---|---|---|---|
+| One server | 41 | 97a9a74 | No violation |
+| One server | 42 | 97a9a74 | **Six reports unsaved**; see below |
+| One server, corrected | 42 | 97a9a74 | No violation |
+| One server, corrected | 44, 45 | a679538 | No violation |
+| Garage | 51, 52 | 97a9a74 | No violation |
+| Garage | 53 | a274827 | No violation |
+| Garage, with 0.1.0 throughout | 51000 | 3d6ed83 | 23 violations, as expected: a revoked code enrolled, one code enrolled twice, a short backup, false suspensions |
+| `scripts/check-compatibility` | | a679538 | Passed |
+
+The second harness lets only one node lose its database, since two may lose data by design. Its
+hardest sequence stops one node, enrolls, revokes and uploads on the other two, and then stops one
+of those and gives the other an old or empty database.
+
+### The failure of seed 42
+
+Six reports stayed on a restored relay, and each reused a token of a saved report. The harness
+restarted the server to refill the allowance for conflicting reports, which a restart no longer
+does. So the test was wrong. It keeps its rounds and limits, and now advances the server's clock by
+30 minutes with libfaketime before its second and third round. A model that wrote neither the harness
+nor the allowance change read the correction and found it as strict.
+
+The repeat of seed 42 had another interleaving and never needed a refill, so it does not test the
+correction. Two other runs do. The advanced clock released the four delayed reports of the case with
+55, and the planted bug that withholds reports still failed, with 63 violations.
+
+### The routing tests that changed with the policy
+
+Of 22 bugs planted in the routing code, the routing tests caught all 18 in the policy for normal
+reports, and none of the 4 in `PriorityRanking`. `PriorityRankingTest` now catches those. One bound in
+`RelayIntakeTest` rose from 7 MB to 20 MB, and still fails if the warm-up is 25% faster.
+
+### Found by reading
+
+Given equal state, hints, order and handover claims do not depend on whether a promoted report is own
+or cover. The state does differ in these cases:
+
+| Case | Effect |
+|---|---|
+| An own report is never marked as conflicted | A promoted report with a tagged token is own. |
+| A lost index resets every routing state | All cover ends. |
+| A courier earns cover only by capturing, and urgent reports taken by priority are never cover | A courier that promotes a report has captured one, and a promoted urgent one is usually its own. |
+| Cover must cross a link, and needs credit on fast ones | A promoted report that is too large for the phone's links, or on a new phone, is own. |
+| A capture adds an original and its preview together | Cover for the two is independent. A cover preview also loses the top level one meeting sooner. |
+| An arrival spends allowance and may be seen as a partial | A capture does neither. |
+| Own bytes do not limit receipts, and own previews do not count for a courier's reserve | An overfull phone's receipts and a courier's fetches depend slightly on ownership. |
+
+Promise 4 holds for every report that a courier has accepted. A courier that was recently full admits
+one tagged report in four days, and one manifest from a hostile phone uses that admission. Under
+attack, a restored phone's reports may therefore stay on it until they are requested or it uploads.
+
+With two servers, the log can call a partial damaged when its fragments are only missing from a
+listing. The upload is retried and nothing is lost.
