@@ -65,13 +65,17 @@ runs had 57 honest and 3 active hostile phones with a pool of 50, for 14 days at
 | None (two other towns, one for each figure) | 43, 52 MiB | |
 | `MinHeapFreeRatio=20` | 41, 48 | 322 s |
 | + `MALLOC_MMAP_THRESHOLD_=30000` and `MarkSweepDeadRatio=0`, measured together (chosen) | 36, 43 | 329 s |
-| Mapping the pool's token files | Not built: the slices cost two thirds of the bytes that they replace | |
 
 The C heap fell from 8.4 to 3.2 MiB, so most of it had been compiler blocks that glibc could not
 return. A profile of the same town: 16% curve arithmetic, 10% context switches and 9% the runner,
 which are the price of lockstep, 10% the compilers, 5% file creation and 4% RSA. Three runs side by
 side took 406 CPU seconds as they were, 388 with RSA's inner loops optimized (chosen), and 390 with
 Ed25519's point operations as well. At full size the cipher and hash stubs lead, with only 8%.
+
+That was not enough at full size, where a quota holds twice the tokens: hostile phones reached 54 MiB.
+The pool's token files are now mapped and parsed on demand. The first attempt gained nothing (51 MiB
+before and after, in a town of 24), because protobuf's `unsafeWrap` left a copy of the mapped buffer on
+the heap and each manifest kept a slice of it. Copying only the public key gave 43 MiB.
 
 ## Agreement with the simulator
 
@@ -131,6 +135,13 @@ checking. Both large costs were the testbed's own. Shard 1 looked up a batch's r
 time, which held the next visit in 14 of 30 stack samples. And the final inspection went in ID
 order, so each report read its batch's whole manifest list again: 8 GB read for a store of 2.7 GB.
 
+With both fixed, and a faster S3 store, the checks take 40 s and the whole run 11 minutes. The shards'
+processors are mostly idle: what remains is the chain of visits, each bound by Garage's rate of small
+writes, and the delivery check, which takes a third of the run. A rehearsal with the final faults, one
+policy change earlier, saved 884 MB without a violation. The final runs saved 888 MB with faults and
+954 MB without, against a simulator's mean of 886 MB and a range of 843 to 969 MB. The second misses
+the 5% target. It was not repeated; a scenario of 90 saved originals is too small to resolve 5%.
+
 ## Runs that did not finish
 
 - 1,000 phones with 300 random faults had five seized couriers, whose floods would have taken over
@@ -148,3 +159,5 @@ order, so each report read its batch's whole manifest list again: 8 GB read for 
 - The `baseline` commit's own testbed passed a limit of 130 s on each of the three towns, so the
   120-phone comparison in the docs runs `--policy epidemic` on the current code instead. With 60
   phones and four days the tag took 94 to 108 s, and the docs have that comparison too.
+- Two runs of 1,000 phones at once on one machine exhausted its 32,768 process IDs, at 16 for each
+  phone. The resource check now counts them.
