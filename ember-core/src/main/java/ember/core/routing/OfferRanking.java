@@ -76,7 +76,7 @@ final class OfferRanking {
     return CoverSelector.isOwnOrCover(report) && !report.isConflicted();
   }
 
-  private static boolean isUncopied(HeldReport report) {
+  static boolean isUncopied(HeldReport report) {
     return isPromoted(report) && report.getHandoverCount() == 0;
   }
 

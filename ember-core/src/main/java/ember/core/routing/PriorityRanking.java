@@ -88,7 +88,7 @@ final class PriorityRanking {
    * normal report gets would need more cover, which is mostly urgent junk.
    */
   static boolean isUncopiedUrgent(HeldReport report) {
-    return isPromotedUrgent(report) && report.getHandoverCount() == 0;
+    return report.getSummary().kind() == ReportKind.URGENT && OfferRanking.isUncopied(report);
   }
 
   private int computePreviewLevel(HeldReport preview) {
