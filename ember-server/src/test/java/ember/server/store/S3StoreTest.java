@@ -103,7 +103,7 @@ class S3StoreTest {
     putThreeInOrder();
 
     assertThat(storedKeys).hasSize(4).startsWith("a.bin", "b.bin", "c.bin");
-    assertThat(storedKeys.get(3)).matches(S3Store::isInternalKey);
+    assertThat(storedKeys.get(3)).matches(S3Reader::isInternalKey);
   }
 
   @Test
@@ -130,9 +130,9 @@ class S3StoreTest {
             exchange.sendResponseHeaders(200, -1);
           }
         });
-    S3Store store = new S3Store(createSettings(stub.getAddress().getPort()));
+    S3Writer writer = new S3Writer(new S3Replicas(createSettings(stub.getAddress().getPort())));
 
-    store.putUpload("large.bin", new FileUpload(file, Duration.ofSeconds(2)));
+    writer.putUpload("large.bin", new FileUpload(file, Duration.ofSeconds(2)));
 
     assertThat(storedKeys).containsExactly("large.bin");
   }
