@@ -2,6 +2,7 @@ package ember.server.enrollment;
 
 import ember.core.network.NetworkProfile;
 import ember.server.store.ObjectStore;
+import ember.server.store.StoreDirectories;
 import ember.server.store.StoreProto;
 import ember.server.store.StoredMessages;
 import ember.server.task.ParallelIo;
@@ -20,8 +21,6 @@ import org.slf4j.LoggerFactory;
 /** Lists, revokes, suspends and reinstates invitations. It works while servers run. Thread-safe. */
 public final class Membership {
   private static final String REVOCATIONS = "revocations";
-  private static final String SUSPENSIONS = "suspensions";
-  private static final String VISITS = "visits";
 
   /**
    * One invitation as the coordinator sees it.
@@ -60,7 +59,7 @@ public final class Membership {
               invitation.id(), isUsed ? InvitationState.USED : InvitationState.OPEN);
       Instant lastVisit =
           isUsed && invitation.grant().isCourier()
-              ? InvitationKeys.findTime(store, VISITS, invitation.id())
+              ? InvitationKeys.findTime(store, StoreDirectories.VISITS, invitation.id())
               : null;
       members.add(new Member(invitation, state, lastVisit));
     }
@@ -96,7 +95,7 @@ public final class Membership {
     }
     StoredMessages.putMessage(
         store,
-        SUSPENSIONS + "/" + UUID.randomUUID() + ".list",
+        StoreDirectories.SUSPENSIONS + "/" + UUID.randomUUID() + ".list",
         StoreProto.Suspension.newBuilder()
             .setCreatedUnixMillis(System.currentTimeMillis())
             .addAllInvitationIds(ids)
@@ -134,14 +133,14 @@ public final class Membership {
 
   private Map<String, StoreProto.Suspension> readSuspensions() throws IOException {
     Map<String, StoreProto.Suspension> suspensions = new HashMap<>();
-    for (String name : store.listNames(SUSPENSIONS)) {
-      String key = SUSPENSIONS + "/" + name;
+    for (String name : store.listNames(StoreDirectories.SUSPENSIONS)) {
+      String key = StoreDirectories.SUSPENSIONS + "/" + name;
       suspensions.put(key, StoredMessages.readMessage(store, key, StoreProto.Suspension.parser()));
     }
     return suspensions;
   }
 
   void recordVisit(String invitationId) throws IOException {
-    InvitationKeys.putCurrentTime(store, VISITS, invitationId);
+    InvitationKeys.putCurrentTime(store, StoreDirectories.VISITS, invitationId);
   }
 }

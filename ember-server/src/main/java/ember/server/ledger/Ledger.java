@@ -8,6 +8,7 @@ import ember.core.report.PaidManifest;
 import ember.core.report.ReportId;
 import ember.server.store.DamagedObjectException;
 import ember.server.store.ObjectStore;
+import ember.server.store.StoreDirectories;
 import ember.server.store.StoreProto;
 import ember.server.store.StoredMessages;
 import ember.server.task.ParallelIo;
@@ -47,7 +48,7 @@ public final class Ledger {
   }
 
   static String getBatchKey(BatchId id) {
-    return "receipts/" + formatBatchId(id, "/") + ".batch";
+    return StoreDirectories.RECEIPTS + "/" + formatBatchId(id, "/") + ".batch";
   }
 
   private static String getManifestsKey(BatchId id) {
@@ -59,7 +60,7 @@ public final class Ledger {
   }
 
   List<Long> listStreamIds() throws IOException {
-    return store.listNames("receipts").stream()
+    return store.listNames(StoreDirectories.RECEIPTS).stream()
         .filter(STREAM_NAME.asMatchPredicate())
         .sorted()
         .map(HexFormat::fromHexDigitsToLong)
@@ -74,7 +75,9 @@ public final class Ledger {
   }
 
   private List<BatchId> listStream(long streamId) throws IOException {
-    return store.listNames("receipts/" + HexFormat.of().toHexDigits(streamId)).stream()
+    return store
+        .listNames(StoreDirectories.RECEIPTS + "/" + HexFormat.of().toHexDigits(streamId))
+        .stream()
         .filter(BATCH_NAME.asMatchPredicate())
         .sorted()
         .map(name -> new BatchId(streamId, Integer.parseInt(name, 0, 10, 10)))

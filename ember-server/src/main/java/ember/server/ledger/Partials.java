@@ -17,6 +17,7 @@ import ember.disk.DiskFile;
 import ember.server.store.DamagedObjectException;
 import ember.server.store.ObjectStore;
 import ember.server.store.Spool;
+import ember.server.store.StoreDirectories;
 import ember.server.store.StoreProto;
 import ember.server.store.StoredMessages;
 import java.io.EOFException;
@@ -41,7 +42,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Partials {
   private static final Logger LOGGER = LoggerFactory.getLogger(Partials.class);
-  private static final String DIRECTORY = ObjectStore.PARTIALS_DIRECTORY;
+  private static final String DIRECTORY = StoreDirectories.PARTIALS;
   private static final int COPY_BUFFER_BYTES = 1 << 16;
   private static final Pattern FRAGMENT_NAME =
       Pattern.compile("([0-9a-f]{64})\\.([0-9]{1,9})-([0-9]{1,9})");

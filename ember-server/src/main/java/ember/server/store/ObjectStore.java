@@ -17,13 +17,6 @@ import org.jspecify.annotations.Nullable;
  * and list it. There is no conditional write.
  */
 public interface ObjectStore {
-  /** The only directory whose objects are deleted, each when its report is saved. */
-  String PARTIALS_DIRECTORY = "partials";
-
-  static boolean isPartialKey(String key) {
-    return key.startsWith(PARTIALS_DIRECTORY + "/");
-  }
-
   /** An object to be written. */
   record Entry(String key, ByteString content) {}
 

@@ -148,7 +148,7 @@ final class ReplicaMonitor {
     LongSet hashes = new LongOpenHashSet();
     for (S3Object object :
         client.listObjectsV2Paginator(list -> list.bucket(replicas.getBucket())).contents()) {
-      if (!S3Reader.isInternalKey(object.key()) && !ObjectStore.isPartialKey(object.key())) {
+      if (!S3Reader.isInternalKey(object.key()) && !StoreDirectories.isPartialKey(object.key())) {
         ByteString hash = Sha256.computeHash(ByteString.copyFromUtf8(object.key()));
         hashes.add(hash.asReadOnlyByteBuffer().getLong());
       }

@@ -20,10 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreCopier {
   private static final int BLOCK_BYTES = 1 << 18;
-  private static final String RECEIPTS = "receipts";
-
-  /** Only these directories hold objects whose content changes. */
-  private static final Set<String> MUTABLE_DIRECTORIES = Set.of("suspensions", "visits");
 
   private final ObjectStore source;
   private final ObjectStore target;
@@ -42,7 +38,7 @@ public final class StoreCopier {
    * @param replacesMutableObjects whether the source's version of a changing object is the newer
    */
   public int copyObjects(boolean replacesMutableObjects, Progress progress) throws IOException {
-    List<String> receiptKeys = listMissingKeys(RECEIPTS, false);
+    List<String> receiptKeys = listMissingKeys(StoreDirectories.RECEIPTS, false);
     List<String> otherKeys = listMissingKeys("", replacesMutableObjects);
     int totalCount = otherKeys.size() + receiptKeys.size();
     AtomicLong copiedCount = new AtomicLong();
@@ -61,7 +57,7 @@ public final class StoreCopier {
   /** Does not descend into the receipts from the root. */
   private List<String> listMissingKeys(String directory, boolean replacesMutableObjects)
       throws IOException {
-    boolean isReplaced = replacesMutableObjects && MUTABLE_DIRECTORIES.contains(directory);
+    boolean isReplaced = replacesMutableObjects && StoreDirectories.isMutable(directory);
     Set<String> heldNames = isReplaced ? Set.of() : new HashSet<>(target.listNames(directory));
     List<String> keys = new ArrayList<>();
     for (String name : source.listNames(directory)) {
@@ -70,7 +66,7 @@ public final class StoreCopier {
         if (!heldNames.contains(name)) {
           keys.add(key);
         }
-      } else if (!key.equals(RECEIPTS)) {
+      } else if (!key.equals(StoreDirectories.RECEIPTS)) {
         keys.addAll(listMissingKeys(key, replacesMutableObjects));
       }
     }
@@ -98,7 +94,7 @@ public final class StoreCopier {
     try {
       return source.openObject(key);
     } catch (NoSuchFileException e) {
-      if (ObjectStore.isPartialKey(key)) {
+      if (StoreDirectories.isPartialKey(key)) {
         return null;
       }
       throw e;
