@@ -204,6 +204,26 @@ class IngestTest {
   }
 
   @Test
+  void reportsPartialThatAnotherServerDeletedAsMissing() throws IOException {
+    SyntheticPhone phone = createPhone(report);
+    fixture.visit(phone, 5);
+    ServerFixture otherServer = new ServerFixture(fixture.disk, DATA);
+
+    try (VirtualLink link = fixture.connect(phone)) {
+      link.exchangeMessages(1);
+      otherServer.visit(createPhone(report));
+
+      assertThatThrownBy(() -> link.exchangeMessages(20))
+          .hasMessageContaining("has chunks that the store did not return")
+          .hasMessageNotContaining("damaged");
+    }
+    fixture.visit(phone);
+
+    assertThat(phone.countHeldReports()).isZero();
+    fixture.assertSavedExactly(List.of(report));
+  }
+
+  @Test
   void fetchesUnreadablePartialAgain() throws IOException {
     SyntheticPhone phone = createPhone(report);
     fixture.visit(phone, 5);

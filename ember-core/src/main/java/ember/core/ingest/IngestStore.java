@@ -30,14 +30,19 @@ public interface IngestStore {
     void close();
   }
 
+  /** The result of {@link #assembleReport}. */
+  enum AssemblyOutcome {
+    STORED,
+    /** Another server has deleted the partial, or a stale read has missed a part of it. */
+    CHUNKS_MISSING,
+    /** The chunks were unreadable or did not match the Merkle root, and have been deleted. */
+    DAMAGED
+  }
+
   Upload openUpload(VerifiedManifest manifest);
 
-  /**
-   * Stores the report from the chunks of its partial.
-   *
-   * @return false if some of them are missing or damaged
-   */
-  boolean assembleReport(VerifiedManifest manifest);
+  /** Stores the report from the chunks of its partial. */
+  AssemblyOutcome assembleReport(VerifiedManifest manifest);
 
   /** Deletes the partial of a receipted report. Never throws. */
   void deletePartial(ReportId reportId);

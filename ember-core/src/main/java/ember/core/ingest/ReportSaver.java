@@ -1,5 +1,6 @@
 package ember.core.ingest;
 
+import ember.core.ingest.IngestStore.AssemblyOutcome;
 import ember.core.range.RangeSet;
 import ember.core.report.VerifiedManifest;
 import java.io.IOException;
@@ -73,10 +74,12 @@ final class ReportSaver {
     try {
       if (upload != null) {
         upload.saveReport();
-      } else if (!store.assembleReport(assembly.manifest)) {
-        isPartialLost = true;
-        throw new UncheckedIOException(
-            new IOException("the partial of report " + assembly.getReportId() + " is damaged"));
+      } else {
+        AssemblyOutcome outcome = store.assembleReport(assembly.manifest);
+        isPartialLost = outcome != AssemblyOutcome.STORED;
+        if (isPartialLost) {
+          throw createAssemblyFailure(assembly, outcome);
+        }
       }
       assemblies.finishSave(assembly);
     } catch (UncheckedIOException e) {
@@ -89,5 +92,15 @@ final class ReportSaver {
       }
     }
     batchWriter.scheduleDueBatches();
+  }
+
+  private static UncheckedIOException createAssemblyFailure(
+      Assembly assembly, AssemblyOutcome outcome) {
+    String cause =
+        outcome == AssemblyOutcome.DAMAGED
+            ? "is damaged"
+            : "has chunks that the store did not return; another server may have saved the report";
+    return new UncheckedIOException(
+        new IOException("the partial of report " + assembly.getReportId() + " " + cause));
   }
 }

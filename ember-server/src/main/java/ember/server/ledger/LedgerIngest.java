@@ -85,7 +85,7 @@ public final class LedgerIngest implements IngestStore {
   }
 
   @Override
-  public boolean assembleReport(VerifiedManifest manifest) {
+  public AssemblyOutcome assembleReport(VerifiedManifest manifest) {
     try {
       return partials.assembleReport(manifest);
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package ember.server.ledger;
 
+import ember.core.ingest.IngestStore.AssemblyOutcome;
 import ember.core.chunk.ChunkLayout;
 import ember.core.chunk.MerkleTreeBuilder;
 import ember.core.chunk.NodeWriter;
@@ -141,7 +142,7 @@ final class Partials {
   }
 
   /** Stores the report if the fragments cover it and match its root, and deletes damaged ones. */
-  boolean assembleReport(VerifiedManifest manifest) throws IOException {
+  AssemblyOutcome assembleReport(VerifiedManifest manifest) throws IOException {
     ReportSummary report = manifest.getSummary();
     MerkleTreeBuilder tree = new MerkleTreeBuilder(hasher, NodeWriter.DISCARD);
     try (Spool.ScratchFile scratch = spool.createFile()) {
@@ -157,22 +158,22 @@ final class Partials {
         }
       }
       if (position < report.sizeBytes()) {
-        return false;
+        return AssemblyOutcome.CHUNKS_MISSING;
       }
       if (tree.finishTree().equals(manifest.getMerkleRoot())) {
         store.putFile(Ledger.getReportKey(report.id()), scratch.getPath());
-        return true;
+        return AssemblyOutcome.STORED;
       }
     } catch (NoSuchFileException e) {
       // Another server has receipted the report and deleted its partial.
-      return false;
+      return AssemblyOutcome.CHUNKS_MISSING;
     } catch (EOFException | DamagedObjectException e) {
       LOGGER.error(
           "a fragment of report {} is truncated or unreadable: {}", report.id(), e.getMessage());
     }
     LOGGER.error("the partial of report {} is damaged; it will be fetched again", report.id());
     deletePartial(report.id());
-    return false;
+    return AssemblyOutcome.DAMAGED;
   }
 
   private static void copyBytes(

@@ -88,9 +88,9 @@ public final class ModelIngestStore implements IngestStore {
 
   /** Stores whatever chunks the partial has, so that the checker sees an early assembly. */
   @Override
-  public boolean assembleReport(VerifiedManifest manifest) {
+  public AssemblyOutcome assembleReport(VerifiedManifest manifest) {
     storeReport(manifest, getPartialChunks(manifest.getSummary().id()));
-    return true;
+    return AssemblyOutcome.STORED;
   }
 
   @Override
