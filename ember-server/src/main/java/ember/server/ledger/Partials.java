@@ -1,12 +1,12 @@
 package ember.server.ledger;
 
-import ember.core.ingest.IngestStore.AssemblyOutcome;
 import ember.core.chunk.ChunkLayout;
 import ember.core.chunk.MerkleTreeBuilder;
 import ember.core.chunk.NodeWriter;
 import ember.core.crypto.BouncyCastleSignatures;
 import ember.core.crypto.LabelledHasher;
 import ember.core.crypto.VerificationException;
+import ember.core.ingest.IngestStore.AssemblyOutcome;
 import ember.core.network.NetworkProfile;
 import ember.core.range.RangeSet;
 import ember.core.report.ManifestVerifier;
