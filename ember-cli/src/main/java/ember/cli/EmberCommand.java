@@ -1,5 +1,6 @@
 package ember.cli;
 
+import java.nio.file.NotDirectoryException;
 import ember.cli.archive.ArchiveCommand;
 import ember.cli.benchmark.BenchmarkCommand;
 import ember.cli.cluster.ClusterCommand;
@@ -106,6 +107,9 @@ public final class EmberCommand {
     }
     if (error instanceof AccessDeniedException) {
       return "permission denied: " + error.getMessage();
+    }
+    if (error instanceof NotDirectoryException) {
+      return "not a directory: " + error.getMessage();
     }
     return Objects.requireNonNullElse(error.getMessage(), error.toString());
   }
