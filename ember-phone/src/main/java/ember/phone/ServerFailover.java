@@ -15,7 +15,10 @@ public final class ServerFailover {
   /** Ends the retries if the links keep failing with no report or receipt completed. */
   private static final int MAX_ROUNDS_WITHOUT_PROGRESS = 3;
 
-  /** With another server to try, one that hangs is soon given up. */
+  /** A server whose store fails acknowledges the same report in every round, and saves nothing. */
+  static final int MAX_ROUNDS_WITHOUT_RECEIPT = 10;
+
+  /** With another server to try, one that hangs gets a short timeout. */
   private static final LinkTimeouts FAILOVER_TIMEOUTS =
       new LinkTimeouts(5_000, LinkTimeouts.DEFAULT.minBytesPerSecond());
 
@@ -29,7 +32,8 @@ public final class ServerFailover {
   private enum Progress {
     UNREACHABLE,
     NONE,
-    PARTIAL,
+    REPORT_SENT,
+    RECEIPT_RECEIVED,
     FINISHED
   }
 
@@ -42,7 +46,10 @@ public final class ServerFailover {
     // Spreads couriers over the servers.
     Collections.shuffle(addresses);
     LinkTimeouts timeouts = addresses.size() > 1 ? FAILOVER_TIMEOUTS : LinkTimeouts.DEFAULT;
-    for (int failedRoundCount = 0; failedRoundCount < MAX_ROUNDS_WITHOUT_PROGRESS; ) {
+    int roundsWithoutProgress = 0;
+    int roundsWithoutReceipt = 0;
+    while (roundsWithoutProgress < MAX_ROUNDS_WITHOUT_PROGRESS
+        && roundsWithoutReceipt < MAX_ROUNDS_WITHOUT_RECEIPT) {
       Progress best = Progress.UNREACHABLE;
       for (HostPort address : addresses) {
         Progress progress = classifyResult(uploader.uploadTo(address, timeouts));
@@ -54,9 +61,11 @@ public final class ServerFailover {
       if (best == Progress.UNREACHABLE && timeouts.equals(LinkTimeouts.DEFAULT)) {
         break;
       }
-      failedRoundCount = best == Progress.PARTIAL ? 0 : failedRoundCount + 1;
+      boolean hasProgressed = best.compareTo(Progress.NONE) > 0;
+      roundsWithoutProgress = hasProgressed ? 0 : roundsWithoutProgress + 1;
+      roundsWithoutReceipt = best == Progress.RECEIPT_RECEIVED ? 0 : roundsWithoutReceipt + 1;
       // If no server was quick, the courier's own link may be the slow part.
-      timeouts = best == Progress.PARTIAL ? timeouts : LinkTimeouts.DEFAULT;
+      timeouts = hasProgressed ? timeouts : LinkTimeouts.DEFAULT;
     }
     return false;
   }
@@ -69,7 +78,9 @@ public final class ServerFailover {
       return Progress.FINISHED;
     }
     MeetingStatistics statistics = result.statistics();
-    boolean hasMoved = statistics.getSentReportCount() + statistics.getReceivedBatchCount() > 0;
-    return hasMoved ? Progress.PARTIAL : Progress.NONE;
+    if (statistics.getReceivedBatchCount() > 0) {
+      return Progress.RECEIPT_RECEIVED;
+    }
+    return statistics.getSentReportCount() > 0 ? Progress.REPORT_SENT : Progress.NONE;
   }
 }

@@ -1,0 +1,90 @@
+package ember.phone;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ember.core.meeting.Endpoint;
+import ember.core.meeting.Message;
+import ember.link.EndReason;
+import ember.link.HostPort;
+import ember.link.LinkKeys;
+import ember.link.LinkTimeouts;
+import ember.link.MeetingOutcome;
+import ember.phone.card.LocalMeeting;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The uploaders here open no socket, so the addresses are only names. */
+class ServerFailoverTest {
+  private static final List<HostPort> ONE_SERVER = List.of(HostPort.parse("a:1"));
+  private static final List<HostPort> TWO_SERVERS =
+      List.of(HostPort.parse("a:1"), HostPort.parse("b:1"));
+
+  private final TestNetwork network = new TestNetwork();
+  private final TestPhone phone = network.enrollPhone(1_000_000);
+
+  ServerFailoverTest() throws IOException {}
+
+  @AfterEach
+  void closeNetwork() throws IOException {
+    network.close();
+  }
+
+  /** Captures a report, and returns its upload as one that ended with a lost link. */
+  private MeetingResult uploadAndLoseLink(LocalMeeting.MessageFilter isDelivered)
+      throws IOException {
+    phone.capture(1, 100);
+    PhoneMeeting meeting = phone.getApi().openServerMeeting();
+    Endpoint server =
+        network
+            .getServer()
+            .openMeeting(LinkKeys.derivePublicKey(phone.getApi().getLinkPrivateKey()), () -> {});
+    LocalMeeting.runMeeting(meeting, server, isDelivered);
+    return new MeetingResult(
+        new MeetingOutcome(EndReason.LINK_CLOSED, "", 0, 0), meeting.getStatistics());
+  }
+
+  /** Returns how often the failover connects if the first 100 connections give {@code result}. */
+  private static int countConnections(MeetingResult result) throws IOException {
+    AtomicInteger connectionCount = new AtomicInteger();
+    ServerFailover.runUpload(
+        ONE_SERVER, (address, timeouts) -> connectionCount.incrementAndGet() <= 100 ? result : null);
+    return connectionCount.get();
+  }
+
+  @Test
+  void stopsIfServerAcknowledgesReportsAndIssuesNoReceipt() throws IOException {
+    MeetingResult result = uploadAndLoseLink(message -> !(message instanceof Message.Batch));
+
+    assertThat(countConnections(result)).isEqualTo(ServerFailover.MAX_ROUNDS_WITHOUT_RECEIPT);
+  }
+
+  @Test
+  void continuesWhileReceiptsArrive() throws IOException {
+    assertThat(countConnections(uploadAndLoseLink(message -> true))).isEqualTo(101);
+  }
+
+  @Test
+  void stopsAfterThreeRoundsWithoutProgress() throws IOException {
+    assertThat(countConnections(uploadAndLoseLink(message -> false))).isEqualTo(3);
+  }
+
+  @Test
+  void retriesUnreachableServersOnceWithDefaultTimeouts() throws IOException {
+    List<Boolean> usesDefaultTimeouts = new ArrayList<>();
+
+    boolean isFinished =
+        ServerFailover.runUpload(
+            TWO_SERVERS,
+            (address, timeouts) -> {
+              usesDefaultTimeouts.add(timeouts.equals(LinkTimeouts.DEFAULT));
+              return null;
+            });
+
+    assertThat(isFinished).isFalse();
+    assertThat(usesDefaultTimeouts).containsExactly(false, false, true, true);
+  }
+}
