@@ -6,7 +6,7 @@
 
   <groupId>ember</groupId>
   <artifactId>ember</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A store-and-forward mesh that carries encrypted evidence out of a city whose networks are cut.</description>
 

@@ -7,7 +7,7 @@
   <parent>
     <groupId>ember</groupId>
     <artifactId>ember</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>ember-table</artifactId>

@@ -1,6 +1,5 @@
 package ember.cli;
 
-import java.nio.file.NotDirectoryException;
 import ember.cli.archive.ArchiveCommand;
 import ember.cli.benchmark.BenchmarkCommand;
 import ember.cli.cluster.ClusterCommand;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -30,7 +30,7 @@ import picocli.CommandLine.ScopeType;
     name = "ember",
     description = "Carries encrypted evidence out of a city whose networks are cut.",
     footer = {"%nExamples:", "  ember demo", "  ember phone capture --help"},
-    version = "ember 0.1.0",
+    version = "ember 0.2.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 public final class EmberCommand {

@@ -51,7 +51,8 @@ class ServerFailoverTest {
   private static int countConnections(MeetingResult result) throws IOException {
     AtomicInteger connectionCount = new AtomicInteger();
     ServerFailover.runUpload(
-        ONE_SERVER, (address, timeouts) -> connectionCount.incrementAndGet() <= 100 ? result : null);
+        ONE_SERVER,
+        (address, timeouts) -> connectionCount.incrementAndGet() <= 100 ? result : null);
     return connectionCount.get();
   }
 
