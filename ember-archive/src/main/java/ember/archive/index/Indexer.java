@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import ember.archive.source.ArchiveSource;
 import ember.archive.source.DamageException;
 import ember.archive.source.JunkException;
-import ember.archive.source.ParallelTasks;
 import ember.archive.source.Receipts;
 import ember.archive.source.UnsealedReport;
 import ember.archive.source.Unsealer;
@@ -99,7 +98,7 @@ public final class Indexer {
 
   private List<PendingBatch> readBatches(List<BatchId> batchIds) throws IOException {
     Queue<PendingBatch> pending = new ConcurrentLinkedQueue<>();
-    ParallelTasks.processAll(
+    source.processAll(
         batchIds,
         Progress.NONE,
         id -> {
@@ -147,7 +146,7 @@ public final class Indexer {
     }
     Map<ReportId, IndexedReport> reports = new ConcurrentHashMap<>();
     Set<ReportId> junkIds = ConcurrentHashMap.newKeySet();
-    ParallelTasks.processAll(
+    source.processAll(
         List.copyOf(receipts.entrySet()),
         Progress.NONE,
         receipt -> {
