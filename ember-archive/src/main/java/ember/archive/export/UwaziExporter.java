@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import ember.archive.bag.ReportTable;
 import ember.archive.source.ArchiveSource;
 import ember.archive.source.FileNames;
-import ember.archive.source.ParallelTasks;
 import ember.archive.source.UnsealedReport;
 import ember.core.report.ReportId;
 import ember.core.report.ReportMetadata;
@@ -63,7 +62,7 @@ public final class UwaziExporter {
         try (ZipOutputStream zip =
             new ZipOutputStream(
                 new BufferedOutputStream(Files.newOutputStream(partial), 1 << 16))) {
-          result = new UwaziExporter(extractor, staging, zip).writeEntries(progress);
+          result = new UwaziExporter(extractor, staging, zip).writeEntries(source, progress);
         }
         file.sync();
       }
@@ -77,9 +76,9 @@ public final class UwaziExporter {
     }
   }
 
-  private ExportResult writeEntries(Progress progress) throws IOException {
+  private ExportResult writeEntries(ArchiveSource source, Progress progress) throws IOException {
     zip.setLevel(Deflater.NO_COMPRESSION);
-    ParallelTasks.processAll(extractor.listCandidates(), progress, this::exportReport);
+    source.processAll(extractor.listCandidates(), progress, this::exportReport);
     reports.sort(Comparator.comparingLong(this::getReceiptTimeMillis));
     zip.putNextEntry(new ZipEntry("import.csv"));
     Writer text = new OutputStreamWriter(zip, UTF_8);
