@@ -1,25 +1,21 @@
 package ember.cli;
 
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.CsvSource;
-import ember.core.routing.RoutingPolicy;
-import ember.archive.index.IndexDatabase;
-import ember.archive.index.IndexReader;
-import ember.archive.index.Indexer;
-import ember.archive.index.ReportSelection;
-import ember.archive.export.DateFilter;
-import ember.archive.source.ArchiveSource;
-import ember.server.ledger.Ledger;
-import ember.core.receipt.BatchId;
-import ember.core.ingest.BatchRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import ember.archive.export.DateFilter;
+import ember.archive.index.IndexDatabase;
+import ember.archive.index.IndexReader;
+import ember.archive.index.Indexer;
+import ember.archive.index.ReportSelection;
+import ember.archive.source.ArchiveSource;
+import ember.core.ingest.BatchRecord;
+import ember.core.receipt.BatchId;
 import ember.core.routing.PriorityPolicy;
+import ember.core.routing.RoutingPolicy;
 import ember.disk.LocalDisk;
 import ember.link.HostPort;
 import ember.phone.Phone;
@@ -29,6 +25,7 @@ import ember.server.Server;
 import ember.server.ServerDirectory;
 import ember.server.ServerListener;
 import ember.server.ServerOptions;
+import ember.server.ledger.Ledger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +38,9 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Opens a network that each release wrote, and continues to use it. A fixture comes from {@code
@@ -143,7 +143,8 @@ class ReleasedDataTest {
     IndexDatabase database = new IndexDatabase(directory.resolve("server/dashboard"));
     IndexReader index = new IndexReader(database);
     assertThat(searchFileNames(index, "")).hasSize(savedReportCount);
-    assertThat(searchFileNames(index, "note saved")).containsExactly("saved-locked", "saved-reporter");
+    assertThat(searchFileNames(index, "note saved"))
+        .containsExactly("saved-locked", "saved-reporter");
 
     runCommand("server import --data DIR/server DIR/card");
     try (ServerDirectory data = ServerDirectory.open(directory.resolve("server"))) {
@@ -185,7 +186,9 @@ class ReleasedDataTest {
   }
 
   private static List<String> searchFileNames(IndexReader index, String query) throws IOException {
-    return index.searchReports(query, ReportSelection.ALL, DateFilter.ALL, Long.MAX_VALUE, 100).stream()
+    return index
+        .searchReports(query, ReportSelection.ALL, DateFilter.ALL, Long.MAX_VALUE, 100)
+        .stream()
         .map(match -> match.report().metadata().fileName())
         .toList();
   }

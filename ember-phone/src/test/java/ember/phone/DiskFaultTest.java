@@ -95,10 +95,10 @@ class DiskFaultTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void damagedChunkIsNotForwardedAndIsFetchedAgain(boolean isRelayed) throws IOException {
-    TestPhone soundCopy = phone.copy();
+    TestPhone intactCopy = phone.copy();
     if (isRelayed) {
       phone = createRelay();
-      TestNetwork.meet(soundCopy, phone);
+      TestNetwork.meet(intactCopy, phone);
     }
     phone.flipBit(reportPath, 2 * ChunkLayout.CHUNK_BYTES + 5);
     List<Integer> indexes = new ArrayList<>();
@@ -117,7 +117,7 @@ class DiskFaultTest {
     indexes.clear();
     TestNetwork.meet(
         phone,
-        soundCopy,
+        intactCopy,
         message -> !(message instanceof Message.Chunks chunks) || indexes.add(chunks.firstIndex()));
     assertThat(indexes).containsExactly(2);
     assertThat(phone.verifyCompleteReports()).containsExactly(reportId);

@@ -109,7 +109,7 @@ class PriorityTest {
     TestPhone reporter = enrollRelay(QUOTA_BYTES);
     ReportId previewId =
         captureReport(reporter, 1, ORIGINAL_BYTES, CaptureDetails.of("photo")).previewId();
-    TestPhone soundCopy = reporter.copy();
+    TestPhone intactCopy = reporter.copy();
     reporter.flipBit(TestPhone.getReportPath(previewId), 5);
     TestPhone courier = enrollPhone(0, ORIGINAL_BYTES / 2, true);
     TestNetwork.meet(reporter, courier);
@@ -117,7 +117,7 @@ class PriorityTest {
     reporter.kill();
     assertThat(reporter.getStatus().incompleteReportCount()).isOne();
 
-    TestNetwork.meet(reporter, soundCopy);
+    TestNetwork.meet(reporter, intactCopy);
     assertThat(reporter.getStatus().incompleteReportCount()).isZero();
     courier.clockMillis.addAndGet(3_600_000);
     TestNetwork.meet(reporter, courier);

@@ -17,7 +17,7 @@ final class CacheUpdater {
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheUpdater.class);
 
   /**
-   * A store with a hung node answers each request late, and a courier would give up before the
+   * A store with a hung node answers each request late, and a courier would time out before the
    * update ends. A stale cache costs at most a repeated upload or a late revocation.
    */
   private static final long MAX_WAIT_MILLIS = 1_000;

@@ -1,5 +1,6 @@
 package ember.cli.benchmark;
 
+import ember.cli.cluster.GarageOption;
 import ember.server.benchmark.BenchmarkNetwork;
 import ember.server.benchmark.StartBenchmark;
 import ember.server.benchmark.UploadBenchmark;
@@ -44,12 +45,7 @@ final class IngestBenchmarkCommand implements Callable<Integer> {
               + " reports) or garage (20 couriers). Default: ${DEFAULT-VALUE}.")
   private List<Case> cases;
 
-  @Option(
-      names = "--garage",
-      paramLabel = "PROGRAM",
-      defaultValue = "garage",
-      description = "The Garage executable (default: ${DEFAULT-VALUE} on the PATH).")
-  private String garageProgram;
+  @Mixin private GarageOption garageOption;
 
   @Option(names = "--port", description = "The first of Garage's 6 ports (default: 7410).")
   private int firstPort = 7410;
@@ -66,7 +62,7 @@ final class IngestBenchmarkCommand implements Callable<Integer> {
           case LOCAL -> uploads.measureLocalStore();
           case PREVIEWS -> uploads.measurePreviews();
           case START -> StartBenchmark.measureStart(network, options.scale, options.roundCount);
-          case GARAGE -> uploads.measureGarage(garageProgram, firstPort);
+          case GARAGE -> uploads.measureGarage(garageOption.program, firstPort);
         }
       }
     }

@@ -47,12 +47,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "The first of 8 ports: 2 servers, then Garage (default: ${DEFAULT-VALUE}).")
   private int firstPort;
 
-  @Option(
-      names = "--garage",
-      paramLabel = "PROGRAM",
-      defaultValue = "garage",
-      description = "The Garage executable (default: ${DEFAULT-VALUE} on the PATH).")
-  private String garageProgram;
+  @Mixin private GarageOption garageOption;
 
   @Override
   public Integer call() throws IOException {
@@ -69,7 +64,8 @@ final class ClusterStartCommand implements Callable<Integer> {
     try (ShutdownSignal shutdown = new ShutdownSignal();
         Closeable lock = new LocalDisk().tryLockFile(path.resolve("cluster.lock"));
         GarageCluster garage =
-            new GarageCluster(garageProgram, path.resolve("garage"), firstPort + SERVER_COUNT)) {
+            new GarageCluster(
+                garageOption.program, path.resolve("garage"), firstPort + SERVER_COUNT)) {
       if (lock == null) {
         throw new IOException("a cluster is already running in " + path);
       }

@@ -28,7 +28,7 @@ public final class FileReceiptStore implements ReceiptStore, Closeable {
   private final List<BatchId> idsByOrdinal = new ArrayList<>();
   private final Map<BatchId, Location> locations = new HashMap<>();
   private final LongSet conflictedTokens = new LongOpenHashSet();
-  private final ReceiptIndex index = new ReceiptIndex();
+  private final ReceiptHashTable index = new ReceiptHashTable();
   private BatchRanges batches = new BatchRanges();
   private long maxSegmentBytes = Long.MAX_VALUE;
   private long sizeBytes;
@@ -93,7 +93,7 @@ public final class FileReceiptStore implements ReceiptStore, Closeable {
   public @Nullable BatchId findBatch(ReportId reportId) {
     long idHash = hasher.hashId(reportId);
     int ordinal = index.findOrdinal(idHash, found -> isListed(idsByOrdinal.get(found), idHash));
-    return ordinal == ReceiptIndex.NOT_FOUND ? null : idsByOrdinal.get(ordinal);
+    return ordinal == ReceiptHashTable.NOT_FOUND ? null : idsByOrdinal.get(ordinal);
   }
 
   private boolean isListed(BatchId batchId, long idHash) {

@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
  * Maps report IDs to the batches that may list them, in 8 bytes a slot: 32 bits of the ID's hash
  * and the batch's ordinal. A library map would need the whole ID, since hashes can repeat.
  */
-final class ReceiptIndex {
+final class ReceiptHashTable {
   static final int NOT_FOUND = -1;
   private static final double MAX_LOAD = 0.8;
 

@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A server's cache of the couriers in good standing. Thread-safe. */
+/** A server's cache of the couriers that are neither revoked nor suspended. Thread-safe. */
 public final class Couriers implements CourierRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(Couriers.class);
 

@@ -136,10 +136,6 @@ public abstract sealed class NodeController permits PhoneController, ServerContr
     return reply;
   }
 
-  final @Nullable NodeProcess findProcess() {
-    return process;
-  }
-
   private void stopProcess(EventRecord.Builder record) throws IOException {
     if (process != null) {
       record.setUsage(process.measureUsage().toBuilder().setIsHostile(state.isHostile()));
