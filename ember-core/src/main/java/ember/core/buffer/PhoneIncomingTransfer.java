@@ -94,7 +94,7 @@ final class PhoneIncomingTransfer extends IncomingTransfer {
     writtenBytes += sizeBytes;
     intake.recordReceivedBytes(sizeBytes);
     parts.policy().recordIntake(target, sizeBytes);
-    return reservedBytes == 0 || !parts.policy().shouldCancelTransfer(reservedBytes, intake);
+    return reservedBytes == 0 || !parts.policy().shouldCancelTransfer(intake);
   }
 
   @Override

@@ -131,7 +131,7 @@ public final class EmberPolicy implements RoutingPolicy {
   }
 
   @Override
-  public boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting) {
+  public boolean shouldCancelTransfer(MeetingView meeting) {
     return selector.shouldCancelTransfer(meeting);
   }
 

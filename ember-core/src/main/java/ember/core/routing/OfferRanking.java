@@ -144,8 +144,7 @@ final class OfferRanking {
   /** Orders by conflict, then fit to the usual link, then tier. */
   private int getGroup(HeldReport report, Tier tier) {
     boolean isOversized =
-        report.getSummary().priceBytes()
-            > slowLinks.computeFitBytes(settings.fitFactor * links.getUsualCapacityBytes());
+        report.getSummary().priceBytes() > slowLinks.computeUsualFitBytes(settings.fitFactor);
     return (report.isConflicted() ? 8 : 0)
         + (isOversized ? 4 : 0)
         + (Tier.SCARCE.getHint() - tier.getHint());

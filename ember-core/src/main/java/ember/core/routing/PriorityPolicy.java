@@ -129,8 +129,8 @@ public final class PriorityPolicy implements RoutingPolicy {
   }
 
   @Override
-  public boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting) {
-    return normal.shouldCancelTransfer(remainingBytes, meeting);
+  public boolean shouldCancelTransfer(MeetingView meeting) {
+    return normal.shouldCancelTransfer(meeting);
   }
 
   @Override

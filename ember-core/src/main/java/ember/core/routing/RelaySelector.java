@@ -57,7 +57,7 @@ final class RelaySelector implements Selector {
       return null;
     }
     long roomBytes = buffer.getIntakeRoomBytes();
-    double fitBytes = slowLinks.computeFitBytes(settings.fitFactor * links.getUsualCapacityBytes());
+    double fitBytes = slowLinks.computeUsualFitBytes(settings.fitFactor);
     Candidate best = null;
     int bestRank = Integer.MAX_VALUE;
     for (Candidate candidate : candidates) {

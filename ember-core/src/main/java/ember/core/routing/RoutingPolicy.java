@@ -79,8 +79,8 @@ public interface RoutingPolicy {
   /** Reports that a receipt deleted a report. */
   default void recordReceipt(HeldReport report) {}
 
-  /** Returns whether to stop a transfer of which {@code remainingBytes} have not arrived. */
-  default boolean shouldCancelTransfer(long remainingBytes, MeetingView meeting) {
+  /** Returns whether to stop the transfer that is arriving in {@code meeting}. */
+  default boolean shouldCancelTransfer(MeetingView meeting) {
     return false;
   }
 

@@ -33,6 +33,11 @@ final class SlowLinkRules {
     return isActive() ? settings.fitFactor * links.getSampledCapacityBytes() : fastLinkFitBytes;
   }
 
+  /** Returns the largest fetch that fits the usual link, whether that is fast or slow. */
+  double computeUsualFitBytes(double fastLinkFitFactor) {
+    return computeFitBytes(fastLinkFitFactor * links.getUsualCapacityBytes());
+  }
+
   /**
    * Returns the allowance for promoted reports, as a share of the buffer. The link fills a buffer
    * so slowly that the allowance need not fall until the buffer is nearly full.

@@ -69,11 +69,11 @@ class CourierIntakeTest {
     List<Candidate> candidates = List.of(large, courier.createCandidate(MB, Tier.ORDINARY));
 
     assertThat(courier.policy.selectCandidate(candidates, slowMeeting)).isEqualTo(large);
-    assertThat(courier.policy.shouldCancelTransfer(14 * MB, slowMeeting)).isFalse();
+    assertThat(courier.policy.shouldCancelTransfer(slowMeeting)).isFalse();
 
     courier.roomBytes = 100 * MB;
     assertThat(courier.policy.selectCandidate(candidates, slowMeeting)).isNull();
-    assertThat(courier.policy.shouldCancelTransfer(14 * MB, slowMeeting)).isTrue();
+    assertThat(courier.policy.shouldCancelTransfer(slowMeeting)).isTrue();
   }
 
   @Test

@@ -120,12 +120,12 @@ class RelayIntakeTest {
     relay.recordLinkHistory(WIFI_BYTES_PER_SECOND);
     assertThat(isCancelledOnBluetooth()).isTrue();
     MeetingView slowerWifi = relay.createMeasuredMeeting(WIFI_BYTES_PER_SECOND / 4);
-    assertThat(relay.policy.shouldCancelTransfer(20 * MB, slowerWifi)).isFalse();
+    assertThat(relay.policy.shouldCancelTransfer(slowerWifi)).isFalse();
   }
 
   private boolean isCancelledOnBluetooth() {
     MeetingView meeting = relay.createMeasuredMeeting(BLUETOOTH_BYTES_PER_SECOND);
-    return relay.policy.shouldCancelTransfer(20 * MB, meeting);
+    return relay.policy.shouldCancelTransfer(meeting);
   }
 
   @Test

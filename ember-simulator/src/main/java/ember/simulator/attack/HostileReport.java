@@ -5,6 +5,7 @@ import ember.core.chunk.ChunkSource;
 import ember.core.meeting.Offer;
 import ember.core.network.ReportKind;
 import ember.core.report.PaidManifest;
+import ember.core.buffer.ReceiptStore;
 import ember.core.report.ReportId;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,10 @@ record HostileReport(
   /** Returns an offer of the chunks that hold the first {@code prefixBytes}. */
   Offer createOffer(int hint, long prefixBytes) {
     return new Offer(id, sizeBytes, kind, hint, ChunkLayout.getAllChunks(prefixBytes));
+  }
+
+  boolean isDelivered(ReceiptStore receipts) {
+    return receipts.findBatch(id) != null;
   }
 
   HostileReport withManifest(PaidManifest replacement) {

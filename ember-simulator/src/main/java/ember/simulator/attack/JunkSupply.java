@@ -117,7 +117,7 @@ final class JunkSupply {
   }
 
   private boolean isDelivered(JunkReport junk) {
-    return environment.receiptStore().findBatch(junk.getReport().id()) != null;
+    return junk.getReport().isDelivered(environment.receiptStore());
   }
 
   private boolean isTagged(JunkReport junk) {

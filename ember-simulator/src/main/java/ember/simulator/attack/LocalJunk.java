@@ -45,12 +45,8 @@ final class LocalJunk {
       reports.clear();
     }
     retiredReports =
-        retired.filter(report -> !isDelivered(report)).limit(MAX_RETIRED_COUNT).toList();
-    reports.removeIf(this::isDelivered);
-  }
-
-  private boolean isDelivered(HostileReport report) {
-    return receipts.findBatch(report.id()) != null;
+        retired.filter(report -> !report.isDelivered(receipts)).limit(MAX_RETIRED_COUNT).toList();
+    reports.removeIf(report -> report.isDelivered(receipts));
   }
 
   boolean isRetired(HostileReport report) {
