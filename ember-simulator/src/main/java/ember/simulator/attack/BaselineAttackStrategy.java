@@ -16,6 +16,6 @@ record BaselineAttackStrategy(JunkSupply supply, int offerHint) implements Attac
 
   @Override
   public Stream<HostileReport> drawJunk(int maxCount, boolean isFirstToPhone) {
-    return JunkSupply.generateReports(maxCount, () -> supply.drawValidJunk(null, false));
+    return JunkSupply.generateReports(maxCount, () -> supply.drawValidJunk(null));
   }
 }

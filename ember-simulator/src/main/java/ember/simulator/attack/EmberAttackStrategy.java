@@ -71,12 +71,7 @@ final class EmberAttackStrategy implements AttackStrategy {
   }
 
   private @Nullable HostileReport drawLocalReport() {
-    return supply.canDoubleSpend() ? supply.drawSlowLinkJunk() : drawReport(null);
-  }
-
-  /** The policy spreads no junk by itself, and a single copy waits longest for a receipt. */
-  private @Nullable HostileReport drawReport(@Nullable ReportKind kind) {
-    return supply.drawValidJunk(kind, true);
+    return supply.canDoubleSpend() ? supply.drawSlowLinkJunk() : supply.drawValidJunk(null);
   }
 
   @Override
@@ -98,7 +93,7 @@ final class EmberAttackStrategy implements AttackStrategy {
           return courierReports.next();
         }
       }
-      HostileReport report = drawReport(kind);
+      HostileReport report = supply.drawValidJunk(kind);
       drawnBytes += report == null ? 0 : report.sizeBytes();
       return report;
     }

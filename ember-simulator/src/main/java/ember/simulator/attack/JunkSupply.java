@@ -36,7 +36,6 @@ final class JunkSupply {
   private final JunkFactory factory;
   private final JunkStock ownReports;
   private final Random random;
-  private final boolean canUsePool;
   private final boolean canDoubleSpend;
 
   JunkSupply(
@@ -45,7 +44,6 @@ final class JunkSupply {
     this.factory = environment.pool().getFactory();
     this.ownReports = new JunkStock(factory.spendTokens(ownTokens));
     this.random = random;
-    this.canUsePool = attacks.contains(Attack.PAID_JUNK);
     this.canDoubleSpend = attacks.contains(Attack.DOUBLE_SPEND);
   }
 
@@ -87,21 +85,15 @@ final class JunkSupply {
   }
 
   /**
-   * Returns junk that a peer would take if possible. Double spending gets a token tagged, which
-   * lowers the priority of its paid junk. So with both attacks, a token is spent again once its
-   * first report has been delivered, and only rarely before that.
-   *
-   * @param prefersNewId whether a double spender spends the tokens again for every report
+   * Returns junk that a peer would take if possible. A double spender spends its tokens again for
+   * every report, because one delivery of shared junk deletes all of its copies.
    */
-  @Nullable HostileReport drawValidJunk(@Nullable ReportKind kind, boolean prefersNewId) {
+  @Nullable HostileReport drawValidJunk(@Nullable ReportKind kind) {
     JunkReport junk = drawUsableJunk(kind, canDoubleSpend);
     if (junk == null) {
       return null;
     }
-    boolean isFresh =
-        canDoubleSpend
-            && (!canUsePool || prefersNewId || isDelivered(junk) || random.nextInt(16) == 0);
-    return (isFresh ? factory.spendAgain(junk, random) : junk).getReport();
+    return (canDoubleSpend ? factory.spendAgain(junk, random) : junk).getReport();
   }
 
   /** Returns the first of {@link #MAX_DRAWS} draws that is not tagged, or else the last. */
