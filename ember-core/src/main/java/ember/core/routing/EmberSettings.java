@@ -40,8 +40,11 @@ public final class EmberSettings {
   /** The allowance for scarce reports grows by what receipts free in this many days. */
   public double scarceTurnoverDays = 0.1;
 
-  /** The part of its free space that a relay in a quiet city adds to the allowance of any tier. */
-  public double quietFraction = 0.7;
+  /**
+   * A relay in a quiet city adds its free space beyond this share to the allowance of any tier.
+   * Junk may be all that arrives there, and the rest is kept for when captures start.
+   */
+  public double quietReserveShare = 0.5;
 
   /** A city is quiet if a relay's daily intake of promoted reports is far below this share. */
   public double quietDailyShare = 0.022;

@@ -108,9 +108,10 @@ final class IntakeAllowance {
   private double computeOpenShare(double freeShare, double linkScale) {
     double drainFraction = getDailyShare(freedBytes) / (1 - freeShare + MIN_OCCUPIED_SHARE);
     double quietness = computeQuietness(settings.quietDailyShare * linkScale);
-    return freeShare
-        * (settings.quietFraction * quietness * quietness
-            + settings.drainDays * Math.max(0, drainFraction - settings.minDailyDrainFraction));
+    return Math.max(0, freeShare - settings.quietReserveShare) * quietness * quietness
+        + freeShare
+            * settings.drainDays
+            * Math.max(0, drainFraction - settings.minDailyDrainFraction);
   }
 
   /**

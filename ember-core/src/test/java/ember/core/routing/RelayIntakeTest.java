@@ -99,6 +99,19 @@ class RelayIntakeTest {
   }
 
   @Test
+  void keepsHalfOfTheBufferFreeInAQuietCity() {
+    for (int i = 0; i < 6; i++) {
+      relay.recordLinkHistory(WIFI_BYTES_PER_SECOND);
+    }
+    relay.roomBytes = 180 * MB;
+    assertThat(relay.offerReports(300, MB, Tier.ORDINARY)).isBetween(20 * MB, 31 * MB);
+
+    relay.roomBytes = 150 * MB;
+    relay.advanceHours(6);
+    assertThat(relay.offerReports(300, MB, Tier.ORDINARY)).isZero();
+  }
+
+  @Test
   void takesOrdinaryReportsFreelyWhileReceiptsDrainTheBuffer() {
     relay.recordLinkHistory(WIFI_BYTES_PER_SECOND);
     measureMeanIntakeBytes(MB, Tier.PROMOTED);

@@ -20,7 +20,7 @@ final class EmberVariants {
     variants.addVariant("tiers", settings -> settings.trialMeetingCount = Integer.MAX_VALUE);
     variants.addVariant("scarce", settings -> settings.scarceShare = 0);
     variants.addVariant("turnover", settings -> settings.minDailyTurnoverShare = 1_000);
-    variants.addVariant("quiet", settings -> settings.quietFraction = 0);
+    variants.addVariant("quiet", settings -> settings.quietReserveShare = 1);
     variants.addVariant("drain", settings -> settings.drainDays = 0);
     variants.addVariant(
         "cover",
