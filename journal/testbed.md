@@ -142,6 +142,13 @@ policy change earlier, saved 884 MB without a violation. The final runs saved 88
 954 MB without, against a simulator's mean of 886 MB and a range of 843 to 969 MB. The second misses
 the 5% target. It was not repeated; a scenario of 90 saved originals is too small to resolve 5%.
 
+### A longer run, specified before it started
+
+Over 12 seeds, the simulator's standard deviation in this city is 4.2% after two days, 2.8% after
+four and 1.4% after seven. At seven days, 5% is three and a half deviations, so a miss there is a real
+difference. The plan: one run without faults, of `district --seed 11 --days 7 --token-size 1048576`,
+against the mean of simulator seeds 1 to 12 at the same commit. A miss is investigated, not repeated.
+
 ## Runs that did not finish
 
 - 1,000 phones with 300 random faults had five seized couriers, whose floods would have taken over

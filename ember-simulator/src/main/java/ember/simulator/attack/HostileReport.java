@@ -1,11 +1,11 @@
 package ember.simulator.attack;
 
+import ember.core.buffer.ReceiptStore;
 import ember.core.chunk.ChunkLayout;
 import ember.core.chunk.ChunkSource;
 import ember.core.meeting.Offer;
 import ember.core.network.ReportKind;
 import ember.core.report.PaidManifest;
-import ember.core.buffer.ReceiptStore;
 import ember.core.report.ReportId;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
