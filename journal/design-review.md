@@ -105,3 +105,45 @@ The first review's finding on partials of more than six ranges had been fixed by
 | `PrioritySettings.urgentRelayHours` is 0, and no test, variant or option sets it. | It is a documented trade-off, but only a rebuild can turn it on. |
 | `tagsFirstSpends` is a switch in the ingest core that only the simulator turns off. | It reproduces a published ablation, as the policy's settings do. |
 | `S3Store` both orders writes and confirms reads, and `ObjectStore` names a directory of the ledger. | Both parts work on the same `S3Replicas`, and a split would need the Garage tests to be run again. |
+
+## Third review: release 0.2.0
+
+A third model, which wrote none of it, read the changes from 0.1.0 to 0.2.0 in the main sources of
+the server, the archive, the command line, the phone and the testbed; the link had none. It read the
+README and every page under `docs/`, and ran the duplicate finder, a link check and a search for
+members without a caller. It ran the commands of the coordinator's and the reporter's guides on
+loopback, except `--discover` and the passphrase prompt. It did not run the app developer's guide or
+the three-machine setup, and read few of the tests.
+
+It found no bug that loses a report. It checked the claim election and the leases by reading, and by
+the existing tests.
+
+### Faults
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| `phone upload` never ended if the server acknowledged a report and then failed to store it, as on a full disk. The acknowledgement counted as progress. | With a file in place of `store/reports`, it uploaded one report about 1,050 times in 15 s, until it was killed. | It stops after 10 rounds without a receipt. Counting only receipts as progress was rejected: a courier's partials earn none. `ServerFailover` had no test of its own, and now has four. |
+| A 0.1.0 server rewrites the last batch of each stream from its decoded form, and so drops `spent_tag_count`. | After one start of 0.1.0 on the 0.2.0 fixture, a rebuilt index had two conflicting tokens instead of one. | None is possible in 0.1.0, and a reader cannot derive the count. The upgrade steps now say so. |
+| The log called a partial damaged when another server had deleted it. | A test with two servers. | `assembleReport` returns one of three outcomes instead of a boolean. |
+| A file in place of a directory gave an error that was only its path. | `server start` | The error names the cause. |
+| The server's page said that nothing records an uploader, but a conflict charge holds the courier's link key. The guide did not say that a restore puts the archive's keys back on the server. | `store.proto`; a restore | Both pages are corrected. |
+| No test opened a dashboard index that a release had written, and the test of a released policy state passed for any state that was not empty. | Reading | Both fixtures have an index, and the state must survive a decode and an encode. |
+
+### Design
+
+| Finding | Fix |
+|---|---|
+| `S3Store` both ordered writes and confirmed reads. | `S3Writer` and `S3Reader`. `ClusterIT` and `StaleNodeIT` passed on Garage after the split. |
+| `ObjectStore` named a directory of the ledger, and the copier repeated three other names. | `StoreDirectories` |
+| The indexer and the Uwazi export read the store without `ArchiveSource.processAll`, and so did not overlap reads on S3. | Both use it. The gain was not measured. |
+| Two commands each declared `--garage`, two unrelated classes were `ReceiptIndex`, and one method had no caller. | `GarageOption`, `ReceiptHashTable`; removed. |
+
+### Left
+
+| Finding | Why |
+|---|---|
+| The current server also rewrites a batch from its decoded form, and would drop a field that a later release adds. | No such field exists. Before one is added, a release must keep the stored bytes. |
+| The start's wait of 1 s for couriers, `ConflictLimiter`'s stored charges, the search by ID, and `tagsFirstSpends` | The second review's reasons hold. The first can only delay a conflicting report. |
+| `FakeDisk` is in main sources, and a few accessors serve only tests. | Three modules' tests use `FakeDisk`, and the launcher builds without test classes, so a test jar would need a module of its own. |
+| `PhoneParts` is a vague name. | It is package-private, and its callers were being changed. |
+| The version stands in each `pom.xml` and in `EmberCommand`. | The jar's manifest is absent in tests, so reading it would need a fallback. |

@@ -81,7 +81,7 @@ public final class PhoneNode {
           deleteReceiptedReports(environment.receiptVerifier().verifyBatch(statement));
         }
       } catch (VerificationException damaged) {
-        // A damaged batch deletes nothing. A peer answers the next offer with a sound copy.
+        // A damaged batch deletes nothing. A peer answers the next offer with a valid copy.
       }
     }
   }
