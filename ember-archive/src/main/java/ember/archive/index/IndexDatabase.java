@@ -59,6 +59,10 @@ public final class IndexDatabase {
       convertVersion1(oldFile);
       disk.rename(oldFile, file);
     }
+    if (!disk.exists(file)) {
+      // SQLite would create it with mode 0644. It gives its other files the mode of this one.
+      disk.openFile(file, Disk.Mode.CREATE).close();
+    }
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {
       statement.execute("PRAGMA journal_mode = WAL");

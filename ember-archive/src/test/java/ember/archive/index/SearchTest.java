@@ -11,6 +11,7 @@ import ember.core.report.ReportMetadata;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -56,6 +57,17 @@ class SearchTest {
   @Test
   void pagesListExactlyTheMatchesInOrder() throws IOException {
     checkRandomSearches(60);
+  }
+
+  @Test
+  void indexFilesArePrivateToOwner() throws IOException, SQLException {
+    try (IndexWriter writer = new IndexWriter(database)) {
+      writer.addReport(createReport(REPORT_COUNT));
+      for (String name : List.of("index-v2.db", "index-v2.db-wal", "index-v2.db-shm")) {
+        assertThat(Files.getPosixFilePermissions(directory.resolve(name)))
+            .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+      }
+    }
   }
 
   @Test
