@@ -25,7 +25,9 @@ public final class ScenarioRunOptions {
       names = "--policy",
       paramLabel = "NAME",
       completionCandidates = PolicyNames.class,
-      description = "The routing policy: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+      description =
+          "The routing policy: ${COMPLETION-CANDIDATES}. Only the simulator runs epidemic-evict."
+              + " Default: ${DEFAULT-VALUE}.")
   public String policyName = Policies.DEFAULT_NAME;
 
   @Option(names = "--no-previews", description = "Capture reports without previews.")
