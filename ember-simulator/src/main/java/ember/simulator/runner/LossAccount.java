@@ -16,10 +16,13 @@ final class LossAccount {
 
   /** {@code limitBytes} is the trip's term of the courier cut. */
   void addTrip(long limitBytes, BufferComposition cargo) {
-    long shortfallBytes = Math.max(0, limitBytes - cargo.evidenceBytes());
+    // A partial that stays on the courier is cargo on every trip, and can exceed a slow trip's
+    // term.
+    long tripEvidenceBytes = Math.min(limitBytes, cargo.evidenceBytes());
+    long shortfallBytes = limitBytes - tripEvidenceBytes;
     long lostToDuplicatesBytes = Math.min(shortfallBytes, cargo.duplicateBytes());
     tripBytes += limitBytes;
-    evidenceBytes += cargo.evidenceBytes();
+    evidenceBytes += tripEvidenceBytes;
     duplicateBytes += lostToDuplicatesBytes;
     junkBytes += Math.min(shortfallBytes - lostToDuplicatesBytes, cargo.junkBytes());
   }
