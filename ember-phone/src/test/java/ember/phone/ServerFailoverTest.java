@@ -2,6 +2,7 @@ package ember.phone;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ember.core.chunk.ChunkLayout;
 import ember.core.meeting.Endpoint;
 import ember.core.meeting.Message;
 import ember.link.EndReason;
@@ -37,6 +38,19 @@ class ServerFailoverTest {
   private MeetingResult uploadAndLoseLink(LocalMeeting.MessageFilter isDelivered)
       throws IOException {
     phone.capture(1, 100);
+    return uploadHeldReports(isDelivered);
+  }
+
+  /** Returns an upload whose link is lost after {@code chunkCount} chunks. */
+  private MeetingResult uploadChunks(int chunkCount) throws IOException {
+    AtomicInteger sentCount = new AtomicInteger();
+    return uploadHeldReports(
+        message ->
+            !(message instanceof Message.Chunks) || sentCount.incrementAndGet() <= chunkCount);
+  }
+
+  private MeetingResult uploadHeldReports(LocalMeeting.MessageFilter isDelivered)
+      throws IOException {
     PhoneMeeting meeting = phone.getApi().openServerMeeting();
     Endpoint server =
         network
@@ -52,7 +66,8 @@ class ServerFailoverTest {
     AtomicInteger connectionCount = new AtomicInteger();
     ServerFailover.runUpload(
         ONE_SERVER,
-        (address, timeouts) -> connectionCount.incrementAndGet() <= 100 ? result : null);
+        (address, timeouts) -> connectionCount.incrementAndGet() <= 100 ? result : null,
+        () -> {});
     return connectionCount.get();
   }
 
@@ -60,12 +75,55 @@ class ServerFailoverTest {
   void stopsIfServerAcknowledgesReportsAndIssuesNoReceipt() throws IOException {
     MeetingResult result = uploadAndLoseLink(message -> !(message instanceof Message.Batch));
 
-    assertThat(countConnections(result)).isEqualTo(ServerFailover.MAX_ROUNDS_WITHOUT_RECEIPT);
+    assertThat(countConnections(result)).isEqualTo(ServerFailover.MAX_ROUNDS_WITHOUT_STORAGE);
   }
 
   @Test
   void continuesWhileReceiptsArrive() throws IOException {
     assertThat(countConnections(uploadAndLoseLink(message -> true))).isEqualTo(101);
+  }
+
+  @Test
+  void continuesWhileServerKeepsChunksOfOneReport() throws IOException {
+    phone.capture(1, 30 * ChunkLayout.CHUNK_BYTES);
+    List<String> events = new ArrayList<>();
+
+    ServerFailover.runUpload(
+        ONE_SERVER,
+        (address, timeouts) -> {
+          events.add("upload");
+          return uploadChunks(2);
+        },
+        () -> events.add("delay"));
+
+    assertThat(phone.getStatus().ownReports().get(0).progress())
+        .isEqualTo(PhoneStatus.Progress.SAVED);
+    assertThat(events).startsWith("upload", "delay", "upload", "delay");
+  }
+
+  @Test
+  void stopsIfServerKeepsNoFurtherChunk() throws IOException {
+    phone.capture(1, 3 * ChunkLayout.CHUNK_BYTES);
+    uploadChunks(2);
+
+    assertThat(countConnections(uploadChunks(0))).isEqualTo(4);
+  }
+
+  @Test
+  void triesNextAddressWithoutDelay() throws IOException {
+    phone.capture(1, 100);
+    MeetingResult result = uploadChunks(0);
+    List<String> events = new ArrayList<>();
+
+    ServerFailover.runUpload(
+        TWO_SERVERS,
+        (address, timeouts) -> {
+          events.add("upload");
+          return result;
+        },
+        () -> events.add("delay"));
+
+    assertThat(events).startsWith("upload", "upload", "delay", "upload", "upload");
   }
 
   @Test

@@ -13,6 +13,7 @@ public final class MeetingStatistics {
   int receivedBatchCount;
   long receivedChunkBytes;
   long sentChunkBytes;
+  long skippedChunkCount;
 
   @SuppressWarnings("EnumOrdinal") // The array never leaves this object.
   public void recordRefusal(RefusalReason reason) {
@@ -47,6 +48,13 @@ public final class MeetingStatistics {
   /** Returns the bytes of chunks handed to the link, with their proofs. */
   public long getSentChunkBytes() {
     return sentChunkBytes;
+  }
+
+  /**
+   * Returns the offered chunks that the peer's fetches left out, as it does those that it holds.
+   */
+  public long getSkippedChunkCount() {
+    return skippedChunkCount;
   }
 
   /** Returns the count of each reason that occurred. */

@@ -71,6 +71,8 @@ final class ReportSender {
         || !fetch.chunks().subtract(sentOffers.getChunks(fetch.offerIndex())).isEmpty()) {
       throw new ProtocolViolationException("invalid fetch of offer " + fetch.offerIndex());
     }
+    statistics.skippedChunkCount +=
+        sentOffers.getChunks(fetch.offerIndex()).countMembers() - fetch.chunks().countMembers();
     sentOffers.setStatus(fetch.offerIndex(), Status.FETCHED);
     fetches.add(new OpenFetch(fetch));
   }
