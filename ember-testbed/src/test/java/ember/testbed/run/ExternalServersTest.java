@@ -66,6 +66,27 @@ final class ExternalServersTest {
         .withMessageContaining("already holds reports");
   }
 
+  /** Courier {@code early} has meetings first, so it arrives second in real time. */
+  @ManyProcesses
+  @Test
+  void datesNoReceiptBeforeTheVisitThatBroughtItsReport() throws IOException {
+    ScenarioScript script =
+        new ScenarioScript()
+            .addPhone("a", "honest")
+            .addPhone("early", "courier")
+            .addPhone("late", "courier")
+            .addCapture(0, "late", 1_000);
+    for (int index = 0; index < 40; index++) {
+      script.addCapture(index * 40, "a", 100_000).addMeeting(index * 40 + 1, 30, "a", "early");
+    }
+    script.addMeeting(2_000, 600, "early", "server").addMeeting(2_500, 600, "late", "server");
+
+    RunOutcome outcome = runWithOneServerLost(script.buildScenario(directory), () -> {});
+
+    assertThat(outcome.violationExamples()).isEmpty();
+    assertThat(outcome.reports().get(0).savedMicros()).isBetween(2_500_000_000L, 2_510_000_000L);
+  }
+
   @ManyProcesses
   @Test
   void catchesAStoreThatLosesAReceiptedReport() throws IOException {
