@@ -190,4 +190,100 @@ one tagged report in four days, and one manifest from a hostile phone uses that 
 attack, a restored phone's reports may therefore stay on it until they are requested or it uploads.
 
 With two servers, the log can call a partial damaged when its fragments are only missing from a
-listing. The upload is retried and nothing is lost.
+listing. The upload is retried and nothing is lost. Commit d11fd4c corrected the message.
+
+## The check of the remaining promises
+
+### Problem
+
+The two harnesses could only damage a link from outside, so no peer ever completed a handshake and
+then misbehaved. Request lists, large reports, slow links, fetch slots, fragmented partials and tagged
+reports had been checked only by reading. Random faults do not reach them: a phone needs four meetings
+five minutes apart before its links count as slow, and a courier's refusal lasts four days.
+
+### Method
+
+A third model, which had written none of the product, listed the promises again from the README, the
+docs and the starting design, and added:
+
+| Part | Does |
+|---|---|
+| A scripted peer in Python | Noise NN and XK, offers, fetches and Merkle proofs, from `docs/protocol.md` and `docs/formats.md`. It pays for junk with an enrolled phone's tokens, whose stored layout came from the source. |
+| A preloaded library | Shifts a running phone's monotonic and wall clocks. A courier's refusals are only in memory, so editing its state file would not do. |
+| A shaper | Gives both directions of a link one rate, and ends it after 30 s. |
+| Eight scenarios | Each asserts documented behaviour through the real launcher, while the first harness's monitor checks the disks. |
+| Variants of both random harnesses | Reports of 2 to 20 MB and request lists; forged messages on one server; Uwazi exports and a rebuilt dashboard index on Garage. |
+
+The documents were enough for the peer, with one surprise. A page of offers that encoded an empty
+packed field, instead of omitting it, ended the meeting. The peer now omits it, as protoc's code does.
+
+### Faults in the product
+
+| Finding | Fix and test |
+|---|---|
+| `phone upload` counted only a whole report or a receipt as progress. With connections cut at 4.5 MB, it gave up on a 20 MB report, although the guide said that it resumes. | It also counts a rise in the chunks that the server's fetches leave out. `ServerFailoverTest` |
+| The retry was immediate, and apparently reached the server before it had stored the cut transfer. Six connections moved 27 MB, and the next upload still sent 11 MB of the 20. | A round waits 1 s after a cut transfer. The next address within a round does not wait. |
+| SQLite created the dashboard's index, which holds plaintext, with mode 0644. Its directory is private, so nothing was exposed in place. | A new index has mode 0600. |
+
+Counting sent bytes as progress was rejected: a server that hangs also accepts a socket buffer of them,
+so the rounds would need a fixed cap, and 100 MB at 4.5 MB takes 23. The model that found the first
+two faults also wrote their fix. The scenario that found them passed unchanged afterwards.
+
+Reading found that a courier forgets the server's chunks and its refusals when its process ends, which
+`docs/routing.md` did not say. It also found that a courier short of space discards idle partials at
+the start of the upload that could have carried them. No promise covers that, and it is unchanged.
+
+### Faults in the checks
+
+A model that had not written the corrections read the first two, and was sent the third.
+
+| Failure | Cause | Correction |
+|---|---|---|
+| Waits of 13.6 and 15.3 s for a fetch slot, against a limit of 13 s | They were timed in a Python process with 1,500 threads. A second run timed them both ways: 4.4 s there against 1.5 s in a process with 20 threads, and 10.6 against 10.0 s. It did not reproduce the first figures, so the cause is inferred. | The same visits run in other processes, 40 more do the timing, and the limit is 11 s. |
+| An upload reached the 240 s timeout, in a run with a planted bug | The new harness drew one cut offset for each command, of as little as 4 kB. It had relied on uploads giving up. | It draws from the same range for each connection, as the first harness does. |
+| In the final run, seed 77 saved one of two requested reports on one trip | The check expected 3.8 MB of requests from one peer, and the documented allowance was 2.5 MB. The excess is granted at random, so seed 1 had passed by chance. | Three trips with one request each, for a report of median size. The old check requested the largest, which a courier favours anyway. |
+
+### Planted bugs
+
+The scenarios caught all 45 bugs that were planted in the jar, each with a violation of the promise
+that it breaks. Bugs of one scenario often shared a jar.
+
+| Scenario | Bugs | Examples |
+|---|---|---|
+| Requests | 8 | No signature check; a replay renews a list; an expired request deletes its report |
+| Hostile peer | 8 | No check of receipts' signatures; no check of the price; a restart renews the allowance |
+| Slow links | 8 | Both phones wait on equal transfers; a courier never starts an oversized report |
+| Fetch slots | 3 | A queued visit is never granted; a queued visit ends as if it were finished |
+| Fragmented partials | 3 | Only six ranges are uploaded; a cut upload counts as complete |
+| Restored phone | 4 | A courier refuses for good, or never; a request does not lift the refusal |
+| Sizes | 2 | The server ignores a ciphertext above 100 MB; a capture of one byte more passes |
+| Operations | 9 | The audit skips content; a restore suspends nothing; `/metrics` needs no token |
+
+Four first attempts did not give the expected violation:
+
+- A forged list on a phone's disk, and a size limit that already refused the capture, failed the run
+  with an exception. The first is now a violation, and the second bug was moved to the server.
+- Never granting a queued slot broke only the limit on waits. Phones reconnect, so every report was
+  still saved. The visit that ends as if finished left 673 unsaved.
+- Without the flush at shutdown the check passed, probably because closing a link also signs its
+  reports. A server that skips both fails it.
+
+The large variant of the first harness caught three more: forged lists accepted, old lists accepted,
+and reports above 15 MB ignored. No bug was planted for the additions to the Garage harness, nor for
+every single assertion of a scenario.
+
+### Final runs
+
+Seeds 71 to 77 were fixed in advance, and 78 and 79 were added after the correction. All ran at
+5ddf1e5, with a load average of up to 160 on 32 cores. docs/verification.md has the counts.
+
+| Harness | Seed | Result |
+|---|---|---|
+| One server | 71, 72 | No violation |
+| One server, large reports | 73, 74 | No violation |
+| Garage, from 0.1.0 | 75 | No violation |
+| Garage, from 0.2.0, large reports | 76 | No violation |
+| Seven scenarios | 77 | No violation |
+| Requests | 77 | **Two violations**, from the wrong expectation above |
+| Requests, corrected | 77, 78, 79 | No violation |
+| Conflict allowance; `scripts/check-compatibility` | | Passed |
