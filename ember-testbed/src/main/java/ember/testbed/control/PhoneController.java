@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import ember.core.crypto.Sha256;
 import ember.simulator.attack.LinkSurvey;
 import ember.simulator.scenario.Attack;
-import ember.simulator.scenario.MeetingTable;
 import ember.simulator.scenario.Micros;
 import ember.simulator.scenario.Role;
 import ember.simulator.scenario.ScenarioPhone;
@@ -35,7 +34,6 @@ import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -104,23 +102,11 @@ public final class PhoneController extends NodeController {
                     .setRadioBytes(result.getRadioBytes())
                     .putAllConnectionCounts(result.getConnectionCountsMap())
                     .setObservation(result.getObservation().toBuilder().clearIssuedBatches()));
-    // Overlapping visits run at once, so a batch may be for the reports of one that starts later.
-    long receiptMicros = Math.max(endMicros, findLastVisitStartMicros(visit.endMicros()));
     for (ObservedBatch batch : result.getObservation().getIssuedBatchesList()) {
-      record.addReceipts(ReceiptRecord.newBuilder().setTimeMicros(receiptMicros).setBatch(batch));
+      record.addReceipts(ReceiptRecord.newBuilder().setTimeMicros(endMicros).setBatch(batch));
     }
     observeDisk(record, false);
     context.history().appendRecord(record.build());
-  }
-
-  private long findLastVisitStartMicros(long beforeMicros) {
-    MeetingTable meetings = context.scenario().meetings();
-    return IntStream.range(0, meetings.size())
-        .filter(meetings::isServerVisit)
-        .mapToLong(meetings::getStartMicros)
-        .filter(startMicros -> startMicros < beforeMicros)
-        .max()
-        .orElse(0);
   }
 
   private PhoneReply runCommand(PhoneCommand.Builder command, long timeMicros) throws IOException {

@@ -37,6 +37,7 @@ public final class OutcomeBuilder {
   private final History history;
   private final long endMicros;
   private final TrafficTotals traffic;
+  private final VisitWindows visits;
   private final Map<String, UsageTotals> usagesByKind = new TreeMap<>();
   private final Map<Integer, DiskListing> listingsByPhone = new HashMap<>();
   private final Map<String, Long> refusalsByReason = new TreeMap<>();
@@ -57,6 +58,7 @@ public final class OutcomeBuilder {
             .orElseThrow()
             .timeMicros();
     traffic = new TrafficTotals(history);
+    visits = new VisitWindows(timeline);
     history.replayRecords(this::addRecord);
   }
 
@@ -148,7 +150,7 @@ public final class OutcomeBuilder {
     if (history.findReporter(id) == null) {
       return new BufferComposition(0, 0, byteCount);
     }
-    return history.getReceiptMicros(id) < timeMicros
+    return getReceiptMicros(id) < timeMicros
         ? new BufferComposition(0, byteCount, 0)
         : new BufferComposition(byteCount, 0, 0);
   }
@@ -172,10 +174,12 @@ public final class OutcomeBuilder {
 
   private long findSavedMicros(ByteString reportId) {
     long receiptMicros =
-        reportId.isEmpty()
-            ? Long.MAX_VALUE
-            : history.getReceiptMicros(ReportId.fromBytes(reportId));
+        reportId.isEmpty() ? Long.MAX_VALUE : getReceiptMicros(ReportId.fromBytes(reportId));
     return receiptMicros <= endMicros ? receiptMicros : ReportOutcome.NEVER;
+  }
+
+  private long getReceiptMicros(ReportId id) {
+    return visits.correctReceiptMicros(history.getReceiptMicros(id));
   }
 
   private static BufferComposition removeScale(BufferComposition scaled, double byteScale) {
