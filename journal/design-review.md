@@ -145,5 +145,8 @@ the existing tests.
 | The current server also rewrites a batch from its decoded form, and would drop a field that a later release adds. | No such field exists. Before one is added, a release must keep the stored bytes. |
 | The start's wait of 1 s for couriers, `ConflictLimiter`'s stored charges, the search by ID, and `tagsFirstSpends` | The second review's reasons hold. The first can only delay a conflicting report. |
 | `FakeDisk` is in main sources, and a few accessors serve only tests. | Three modules' tests use `FakeDisk`, and the launcher builds without test classes, so a test jar would need a module of its own. |
+| The testbed retries a store without limit, whatever the error, and restarts its final inspection after one failed read. | Wrong credentials already fail when the run first lists the store. Later, a notice names the error. |
+| The testbed counts `kernel.pid_max`, and not a container's limit on processes. | The limit's file differs between cgroup versions, and no run has hit it. |
+| `DirectUpload` repeats the handshake call of `Phone.upload`. | It must put its observer between the link and the meeting. |
 | `PhoneParts` is a vague name. | It is package-private, and its callers were being changed. |
 | The version stands in each `pom.xml` and in `EmberCommand`. | The jar's manifest is absent in tests, so reading it would need a fallback. |

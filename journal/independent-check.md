@@ -235,7 +235,7 @@ the start of the upload that could have carried them. No promise covers that, an
 
 ### Faults in the checks
 
-A model that had not written the corrections read the first two, and was sent the third.
+A model that had not written the corrections read all three, and accepted them.
 
 | Failure | Cause | Correction |
 |---|---|---|

@@ -193,3 +193,61 @@ the couriers. A probe swapped the attacks, on seeds 1 and 2 of that city:
 Bold is what `all` does. The baselines' published scores are therefore too high in small cities. The
 attack was left as it is, because the change was found while looking at a failed comparison and would
 reverse it. It should be made for its own sake, with every baseline run again.
+
+### Choosing the attack on the baselines
+
+The rule was to take the attack that hurts the baselines most in cities like the presets, on a tuning
+seed, and then to run every baseline again. Scores on seed 1, one run each. The three `warrel` cities
+have 2,000 phones and one courier, and are noisy by a point or two.
+
+| Policy and junk | `district`, 600 phones | Crowded couriers | `warrel` | Route | Bluetooth |
+|---|---|---|---|---|---|
+| `spray-and-wait`, shared | 52.8 | 50.3 | 20.9 | 49.9 | 11.3 |
+| Fresh (chosen) | 44.5 | 34.7 | 19.9 | 35.6 | 10.4 |
+| Fresh, with common tokens for couriers | 44.5 | 32.1 | 22.0 | | 10.5 |
+| The whole attack on `ember` | 44.2 | 30.8 | 19.8 | 36.9 | 12.7 |
+| `epidemic`, shared | 44.6 | 40.4 | 21.0 | 42.5 | 1.3 |
+| Fresh (chosen) | 41.2 | 31.5 | 21.1 | 33.9 | 0.7 |
+| Fresh, with common tokens for couriers | 40.0 | 28.3 | 24.5 | | 1.6 |
+| The whole attack on `ember` | 40.0 | 28.0 | 24.2 | 35.6 | 10.0 |
+
+`direct` changed only where couriers are crowded: 22.0, 20.9, 16.7 and 16.8 in the same order. Common
+tokens hurt more there and less in `warrel`, because a baseline's relay takes as much as a courier and
+so is mistaken for one. Fresh junk alone was chosen, which leaves the crowded city's baselines about 3
+points too high.
+
+On seed 101 the best baseline fell from 41.4 to 32.1 on the route and from 63.8 to 54.2 in `district`,
+and stayed the same in the other two presets. `ember` now leads in the crowded city and the Haggle
+trace. None of that is a gain of `ember`: only the attacker changed.
+
+## A quiet week before the captures
+
+A network may be running before the blackout. Its relays then conclude that the city is quiet, and
+opened 70% of their free space to any peer. To measure that, the first week's captures were removed
+from a 28-day `warrel` of 2,000 phones. Score, off-phone share and relay junk on seed 1:
+
+| The first week | Junk claims the best tier, as in `all` | Junk claims the ordinary tier |
+|---|---|---|
+| No meetings | 74.2, 75.8, 18.7 | 83.5, 78.8, 3.9 |
+| Meetings between honest phones only | 73.4, 74.7, 22.6 | 74.5, 72.3, 27.0 |
+| Hostile phones too | 56.1, 60.3, 57.1 | 51.6, 43.7, 80.4 |
+
+The feared case, an open allowance on the first day of an attack, costs under a point. A week of attack
+with no evidence costs 18 to 23, and `direct` scores 55.1 there. It was a wrong guess that an attacker
+"can only close" the quiet signal: ordinary junk leaves it open. In a 600-phone `district` that week
+cost no score, though relay junk rose from 29% to 48%.
+
+| What a quiet relay opens | Best tier | Ordinary tier | Quiet line, no attacker |
+|---|---|---|---|
+| 70% of its free space | 56.1 | 51.6 | 66.8 |
+| Its free space beyond half of the buffer (chosen) | 56.2 | 66.5 | 66.7 |
+| Beyond three quarters | 57.7 | 72.8 | 64.2 |
+| Nothing | 56.3 | 84.1 | 59.2 |
+
+Over seeds 1 and 2 the change lifts the worse of the two attacks from 49.8 to 53.8, and its off-phone
+share from 45.7 to 61.1. It costs the quiet line 1.3 points there and 0.4 on seed 101, which puts that
+city 0.3 below `epidemic`. Five other cities and the presets moved by no more than their noise.
+
+The loss under the best tier remains, whatever the quiet signal does. With no evidence, `o` is 0 in the
+rule above, and the junk that relays draw as cover is all that they promote. Tying cover to something
+that an attacker cannot supply was not tried.

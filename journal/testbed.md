@@ -149,6 +149,27 @@ four and 1.4% after seven. At seven days, 5% is three and a half deviations, so 
 difference. The plan: one run without faults, of `district --seed 11 --days 7 --token-size 1048576`,
 against the mean of simulator seeds 1 to 12 at the same commit. A miss is investigated, not repeated.
 
+One bias was ruled out first. External servers refill their conflict allowances and their budget of
+tags in real time, about 400 times slower than the scenario. Slowing both clocks by that factor in the
+simulator changed its saved bytes by -0.2% over eight seeds.
+
+The run saved 11.15 GB against the simulator's 11.11, or 0.4% more, with no violation. So the earlier
+7.6% is best read as noise. With one core for each shard instead of two, the median machine was 44%
+busy at one reading.
+
+Three things in it did not agree:
+
+| Finding | Outcome |
+|---|---|
+| Couriers had brought 10.0 GB of new evidence, less than the 11.15 GB that was saved, and 4.1 GB of duplicates against the simulator's 2.4. | A fault of the testbed. Overlapping visits run at once, each with its own time, so a batch got the time of a visit that had started before its reports arrived. |
+| Relays held 20 GB of delivered reports against 25 to 33, and 46.6 GB of junk against 41 to 45. | Not explained. The one-machine run is within 1 GB of the simulator's range in both. |
+| Hostile phones peaked at 54 MiB. | Not investigated. Honest ones stayed at 42. |
+
+The first fix changed only the couriers' records for external servers. The next one-machine run showed
+the same error, with 11.5 GB of duplicates against 7.1, so the correction moved into the outcome. From
+the same history it gives 8.1 GB, with the same saved bytes and delays. The testbed's figure also
+includes previews, which the simulator counts apart.
+
 ## Runs that did not finish
 
 - 1,000 phones with 300 random faults had five seized couriers, whose floods would have taken over
@@ -166,5 +187,9 @@ against the mean of simulator seeds 1 to 12 at the same commit. A miss is invest
 - The `baseline` commit's own testbed passed a limit of 130 s on each of the three towns, so the
   120-phone comparison in the docs runs `--policy epidemic` on the current code instead. With 60
   phones and four days the tag took 94 to 108 s, and the docs have that comparison too.
+- A two-day run with faults on 43 machines had passed its partition and power cuts when the provider
+  lost one shard's machine, at scenario hour 35. The cause is unknown; another shard was using 1.2 of
+  its 4 GiB. A shard's phones and history have no second copy, so the run could not be checked. It was
+  started again with the same scenario and faults.
 - Two runs of 1,000 phones at once on one machine exhausted its 32,768 process IDs, at 16 for each
   phone. The resource check now counts them.
