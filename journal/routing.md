@@ -220,6 +220,10 @@ On seed 101 the best baseline fell from 41.4 to 32.1 on the route and from 63.8 
 and stayed the same in the other two presets. `ember` now leads in the crowded city and the Haggle
 trace. None of that is a gain of `ember`: only the attacker changed.
 
+Fresh junk also made the full `FloodTest` exhaust its 2 GB heap, since 8,000 `epidemic` relays no longer
+share their manifests. It keeps at least 2.4 GB alive, and `.ci/run` now gives it 12. Its workload and
+assertions are unchanged.
+
 ## A quiet week before the captures
 
 A network may be running before the blackout. Its relays then conclude that the city is quiet, and
