@@ -32,7 +32,6 @@
   </modules>
 
   <properties>
-    <ember.testHeap>2g</ember.testHeap>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
@@ -234,7 +233,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.3</version>
           <configuration>
-            <argLine>-Xmx${ember.testHeap} -XX:+UseSerialGC</argLine>
+            <argLine>-Xmx2g -XX:+UseSerialGC</argLine>
             <!-- The default pattern Test* also matches TestbedIT, which needs the packaged jar. -->
             <includes>
               <include>**/*Test.java</include>

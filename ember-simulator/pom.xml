@@ -13,6 +13,10 @@
   <artifactId>ember-simulator</artifactId>
   <description>Scenarios, the virtual-time runner, attacks, baseline policies and promise checkers.</description>
 
+  <properties>
+    <ember.floodHeap>2g</ember.floodHeap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>ember</groupId>
@@ -36,4 +40,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>-Xmx${ember.floodHeap} -XX:+UseSerialGC</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Hostile phones that each have the airtime to push more than 1 GB of junk. {@code
- * -Dember.floodPhones=2000} runs the full flood.
+ * -Dember.floodPhones=2000 -Dember.floodHeap=12g} runs the full flood.
  */
 final class FloodTest {
   private static final int HOSTILE_COUNT = Integer.getInteger("ember.floodPhones", 20);
